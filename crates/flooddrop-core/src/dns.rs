@@ -61,6 +61,13 @@ impl<'a> DnsQuestion<'a> {
     pub fn iter_labels(&self) -> impl DoubleEndedIterator<Item = &'a [u8]> + use<'a> {
         iter_labels(self.name)
     }
+
+    /// Returns the wire form of the last `label_count` labels, if the name has that many.
+    pub fn get_suffix(&self, label_count: usize) -> Option<&'a [u8]> {
+        let skipped_count = (self.name.label_count() - 1).checked_sub(label_count)?;
+        let skipped = self.iter_labels().take(skipped_count);
+        (self.name.as_slice()).get(skipped.map(|label| label.len() + 1).sum()..)
+    }
 }
 
 fn iter_labels(name: &Name<[u8]>) -> impl DoubleEndedIterator<Item = &[u8]> {
@@ -91,6 +98,11 @@ impl DnsSuffix {
     /// Returns the wire form in lower case, which ends with the empty label.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    /// Returns the number of labels, without the root.
+    pub fn count_labels(&self) -> usize {
+        Name::from_slice(&self.0).map_or(0, |name| name.label_count() - 1)
     }
 
     /// Returns whether every query matches.

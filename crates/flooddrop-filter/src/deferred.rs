@@ -5,6 +5,7 @@ use std::sync::Arc;
 use flooddrop_core::source_set::SourceSet;
 use flooddrop_core::{DeferredConditions, PacketHeader, PacketView};
 
+use crate::index::PayloadSelector;
 use crate::rank::{ALLOW_RANK, Rank};
 
 /// Returns the available start of the transport payload of the packet at an index.
@@ -46,6 +47,29 @@ impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
         }
     }
 
+    fn get_packet_index(&self, lane: usize) -> usize {
+        self.first_index + self.lane_indices.map_or(lane, |it| it[lane].into())
+    }
+
+    /// Adds the hash of its payload to the state of each of `headers` that `selector` covers, and
+    /// that `is_undecided` by its lane.
+    #[cold]
+    #[inline(never)]
+    pub(crate) fn add_payload_hashes(
+        &self,
+        selector: &PayloadSelector,
+        headers: &[PacketHeader],
+        is_undecided: impl Fn(usize) -> bool,
+        states: &mut [u32],
+    ) {
+        for (lane, (header, state)) in headers.iter().zip(states).enumerate() {
+            if is_undecided(lane) && selector.covers_header(header) {
+                let payload = (self.get_payload)(self.get_packet_index(lane));
+                *state = state.wrapping_add(selector.shape.hash_packet(header, payload));
+            }
+        }
+    }
+
     /// Returns whether the packet in `lane`, which has `header`, meets the `conditions` of a rule with `rank`.
     #[cold]
     #[inline(never)]
@@ -64,7 +88,7 @@ impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
         if !is_match || !conditions.reads_payload() {
             return is_match;
         }
-        let index = self.first_index + self.lane_indices.map_or(lane, |it| it[lane].into());
+        let index = self.get_packet_index(lane);
         self.current.take_if(|current| current.0 != index);
         let create_view = || (index, PacketView::new(header, (self.get_payload)(index)));
         conditions.matches_payload(&self.current.get_or_insert_with(create_view).1)

@@ -9,7 +9,8 @@ use flooddrop_core::{DeferredConditions, RuleId};
 use crate::Filter;
 pub use crate::address_set::AddressSet;
 pub use crate::index::{
-    Descriptor, Entry, KeyHasher, Mixer, SegmentChange, SegmentView, Table, WINDOW_COUNT, Window,
+    Descriptor, Entry, KeyHasher, Mixer, PayloadSelector, PayloadShape, SegmentChange, SegmentView,
+    Table, WINDOW_COUNT, Window,
 };
 pub use crate::pattern::{Bounds, CLASS_PROTOCOLS, EXTENSION_CLASS, WORD_COUNT};
 pub use crate::rank::{

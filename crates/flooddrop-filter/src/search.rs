@@ -132,7 +132,13 @@ impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
         let buffers = &mut *self.buffers;
         let hashes = &mut buffers.hashes[..count_lanes(self.headers.len())];
         let (mixer, min_rank) = (table.hasher.mixer, table.min_rank);
-        for (position, (word_index, mask)) in table.hasher.iter_masks().enumerate() {
+        if let Some(selector) = &table.payload_selector {
+            hashes.fill(mixer.initial_state);
+            let is_undecided = |lane: usize| min_rank < matches.ranks[lane];
+            (self.deferred_tester).add_payload_hashes(selector, self.headers, is_undecided, hashes);
+        }
+        let positions = usize::from(table.payload_selector.is_some())..;
+        for (position, (word_index, mask)) in positions.zip(table.hasher.iter_masks()) {
             self.header_prefetcher.prefetch_group();
             let words = buffers
                 .header_columns

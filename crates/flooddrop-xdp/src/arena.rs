@@ -25,6 +25,10 @@ impl Block {
     pub(crate) fn is_empty(self) -> bool {
         self.byte_count == 0
     }
+
+    pub(crate) fn get_byte_count(self) -> usize {
+        self.byte_count as usize
+    }
 }
 
 /// The arena has no room for an allocation.

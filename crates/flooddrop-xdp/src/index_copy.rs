@@ -21,7 +21,9 @@ use crate::deferred::DeferredRecord;
 use crate::deferred::source_sets::SetCopies;
 use crate::fast_path::hot_rules::{HotRules, RuleKey};
 use crate::fast_path::prefilter::Prefilter;
-use crate::layout::{ArenaHeader, EntryRecord, Root, SourceEntry, Span, convert_to_u32};
+use crate::layout::{
+    AddressBounds, ArenaHeader, EntryRecord, Root, RowRecord, SourceEntry, Span, convert_to_u32,
+};
 use crate::records::{RowBounds, encode_row, encode_table};
 
 /// Index 0 of a segment, which only the scan of a whole segment reads.
@@ -168,6 +170,13 @@ pub(crate) struct IndexCopy {
     replaced_hot_lists: Vec<Block>,
 }
 
+/// Returns how many of `max_row_count` the row in `block` takes. That limit assumes rows without
+/// deferred conditions, and past it the arena could overflow.
+fn count_rows(block: Block) -> isize {
+    let max_plain_bytes = size_of::<RowRecord>() + size_of::<AddressBounds>();
+    (block.get_byte_count().div_ceil(max_plain_bytes)).cast_signed()
+}
+
 fn read_row(arena: &Arena, block: Block) -> Option<RowBounds> {
     (!block.is_empty()).then(|| RowBounds::read(&arena.memory, block.offset as usize))
 }
@@ -299,7 +308,7 @@ impl IndexCopy {
         for &slot in slots {
             let block = mem::take(self.rows.get_mut(slot as usize).ok_or(ArenaFull)?);
             if !block.is_empty() {
-                self.free_row_count += 1;
+                self.free_row_count += count_rows(block);
                 self.prefilter.count_removal();
                 self.hot_rules.remove_row(slot);
             }
@@ -311,7 +320,6 @@ impl IndexCopy {
                 self.omitted_slots.insert(row.slot);
                 continue;
             }
-            self.free_row_count -= 1;
             if self.source_table.is_empty() && row.is_source_limit() {
                 self.create_source_table()?;
             }
@@ -321,6 +329,7 @@ impl IndexCopy {
                 &mut self.rows[row.slot as usize],
                 &bounds.get_words(deferred.as_ref()),
             )?;
+            self.free_row_count -= count_rows(self.rows[row.slot as usize]);
             self.prefilter.add_row(&bounds);
             self.hot_rules.add_row(&bounds);
             self.arena.memory.write_values(

@@ -2,7 +2,7 @@
 
 use flooddrop_core::PacketHeader;
 use flooddrop_core::onset::{CELL_COUNT, DENSE_SAMPLE_CAPACITY};
-use flooddrop_filter::export::{Rank, Slot, WINDOW_COUNT, WORD_COUNT};
+use flooddrop_filter::export::{PayloadSelector, Rank, Slot, WINDOW_COUNT, WORD_COUNT};
 use flooddrop_filter::{Counter, Totals};
 
 use crate::fast_path::repeats::RefusalBatch;
@@ -147,7 +147,9 @@ define_records! {
         min_rank: Rank,
         initial_state: u32,
         multiplier: u32,
-        word_count: u32,
+        word_count: u16,
+        /// Whether the last four fields describe a `PayloadSelector`.
+        hashes_payload: u16,
         bucket_mask: u32,
         /// The offset of a `Descriptor` for each bucket.
         directory: u32,
@@ -157,6 +159,10 @@ define_records! {
         segment_shift: u32,
         words: [KeyWord; WORD_COUNT],
         windows: [DigestWindow; WINDOW_COUNT],
+        payload_mask: u64,
+        payload_offset: u32,
+        label_count: u32,
+        payload_bounds: [[u32; 2]; PayloadSelector::FIELDS.len()],
     }
 
     /// A rule in a bucket, with bounds for each byte of the digest.

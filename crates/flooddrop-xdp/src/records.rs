@@ -101,11 +101,17 @@ pub(crate) fn encode_table(table: &Table, directory: usize, segments: usize) -> 
         offset: convert_to_u32(4 * index),
         mask,
     });
+    let shape = table.payload_selector.map(|selector| selector.shape);
     TableRecord {
+        hashes_payload: shape.is_some().into(),
+        payload_mask: shape.map_or(0, |shape| shape.mask),
+        payload_offset: shape.map_or(0, |shape| shape.offset.into()),
+        label_count: shape.map_or(0, |shape| shape.label_count.into()),
+        payload_bounds: (table.payload_selector).map_or_else(Zeroable::zeroed, |it| it.bounds),
         min_rank: table.min_rank,
         initial_state: table.hasher.mixer.initial_state,
         multiplier: table.hasher.mixer.multiplier,
-        word_count: convert_to_u32(table.hasher.iter_masks().count()),
+        word_count: table.hasher.iter_masks().map(|_| 1).sum(),
         bucket_mask: convert_to_u32(table.get_bucket_count() - 1),
         directory: convert_to_u32(directory),
         segments: convert_to_u32(segments),

@@ -1,5 +1,8 @@
 //! Builds the tables of a whole set of rules.
 
+use std::cmp::Reverse;
+use std::hash::BuildHasher;
+
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -9,7 +12,9 @@ use super::cost::{TableFit, iter_finer_keys, select_table};
 use super::key::{Key, KeyHasher};
 use super::plan::{Histogram, select_keys, select_sample_size};
 use super::segment::SortKey;
-use super::{DigestLayout, IndexedRule, Table};
+use super::{
+    DigestLayout, IndexedRule, MAX_PAYLOAD_TABLE_COUNT, PayloadSelector, PayloadShape, Table,
+};
 use crate::pattern::{DIMENSIONS, Region};
 use crate::rank::Rank;
 use crate::store::{RuleStore, Slot};
@@ -17,9 +22,59 @@ use crate::store::{RuleStore, Slot};
 /// The number of near misses from which the windows of a large table are selected.
 const MAX_NEAR_MISS_COUNT: usize = 1024;
 
+/// Up to this many rules on the payload with equal headers are tested in less time than it takes to
+/// hash that payload for a few tables.
+const MAX_SCANNED_PAYLOAD_RULE_COUNT: usize = 4;
+
+/// Builds the tables of the rules in `slots`, none of which is an allowlist entry.
+pub(super) fn build_blocklist(
+    rules: &RuleStore,
+    mut slots: Vec<Slot>,
+    rng: &mut SmallRng,
+) -> Vec<Table> {
+    let (mut payload_tables, mut indexed_slots) = (Vec::new(), foldhash::HashSet::default());
+    for (shape, group) in group_payload_rules(rules, &slots) {
+        if group.len() > 1 && payload_tables.len() < MAX_PAYLOAD_TABLE_COUNT {
+            indexed_slots.extend(group.iter().copied());
+            payload_tables.extend(build_tables(rules, group, Some(shape), rng));
+        }
+    }
+    slots.retain(|slot| !indexed_slots.contains(slot));
+    // A rule of these can decide a packet before its payload is read.
+    let mut tables = build_tables(rules, slots, None, rng);
+    tables.append(&mut payload_tables);
+    tables
+}
+
+/// Returns those rules on the payload whose header conditions many others have too, by their shape.
+/// The largest group is the first.
+fn group_payload_rules(rules: &RuleStore, slots: &[Slot]) -> Vec<(PayloadShape, Vec<Slot>)> {
+    let hasher = foldhash::quality::RandomState::default();
+    let describe_rule = |&slot: &Slot| {
+        let row = rules.get_row(slot);
+        let pattern = (row.head.has_extension()).then(|| rules.get_rule(slot).pattern)?;
+        let shape = PayloadShape::from_conditions(pattern.get_deferred()?)?;
+        Some((hasher.hash_one(pattern.compute_region()), shape, slot))
+    };
+    let mut candidates: Vec<_> = slots.iter().filter_map(describe_rule).collect();
+    candidates.sort_unstable_by_key(|(region_hash, ..)| *region_hash);
+    let mut groups = foldhash::HashMap::<_, Vec<_>>::default();
+    let runs = candidates.chunk_by(|left, right| left.0 == right.0);
+    for &(_, shape, slot) in
+        (runs.filter(|run| run.len() > MAX_SCANNED_PAYLOAD_RULE_COUNT)).flatten()
+    {
+        groups.entry(shape).or_default().push(slot);
+    }
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_unstable_by_key(|(shape, group)| (Reverse(group.len()), *shape));
+    groups
+}
+
+/// With a `shape`, which every rule in `slots` must have, the tables hash the payload too.
 pub(super) fn build_tables(
     rules: &RuleStore,
     mut slots: Vec<Slot>,
+    shape: Option<PayloadShape>,
     rng: &mut SmallRng,
 ) -> Vec<Table> {
     let mut tables = Vec::new();
@@ -38,6 +93,7 @@ pub(super) fn build_tables(
         {
             tables.push(build_table(
                 key,
+                shape,
                 &group,
                 |slot| (&rules.get_rule(slot)).into(),
                 rng,
@@ -99,9 +155,10 @@ fn assign_rules(
     groups
 }
 
-/// Builds the table of the rules in `slots`, which is not empty. All of them fit `key`.
+/// Builds the table of the rules in `slots`, which is not empty. All of them fit `key` and `shape`.
 pub(super) fn build_table(
     key: Key,
+    shape: Option<PayloadShape>,
     slots: &[Slot],
     get_rule: impl Fn(Slot) -> IndexedRule,
     rng: &mut SmallRng,
@@ -110,9 +167,21 @@ pub(super) fn build_table(
     let get_region = |slot| get_rule(slot).region;
     let digest_layout = select_digest_layout(&key, slots, get_region, rng);
     let (mut records, mut min_rank) = (Vec::with_capacity(slots.len()), Rank::MAX);
+    let mut payload_selector = shape.map(PayloadSelector::new);
     for &slot in slots {
-        let IndexedRule { region, rank } = get_rule(slot);
+        let (
+            IndexedRule {
+                region,
+                rank,
+                payload_key,
+            },
+            mut hasher,
+        ) = (get_rule(slot), hasher);
         min_rank = min_rank.min(rank);
+        if let Some((selector, payload_key)) = payload_selector.as_mut().zip(payload_key) {
+            selector.add_region(&region);
+            hasher = hasher.with_payload_hash(payload_key.hash);
+        }
         records.extend(key.iter_cells(&region).map(|cell| {
             let hash = hasher.hash_point(&key, &cell.min);
             (
@@ -127,6 +196,7 @@ pub(super) fn build_table(
         digest_layout,
         buckets: Buckets::new(records),
         min_rank,
+        payload_selector,
     }
 }
 

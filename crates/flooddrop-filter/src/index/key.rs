@@ -190,6 +190,13 @@ impl KeyHasher {
         product ^ product >> 15
     }
 
+    /// Returns the function for the packets whose payload has `payload_hash`.
+    #[inline]
+    pub(super) fn with_payload_hash(mut self, payload_hash: u32) -> Self {
+        self.mixer.initial_state = self.mixer.initial_state.wrapping_add(payload_hash);
+        self
+    }
+
     #[inline]
     pub(super) fn hash_point(&self, key: &Key, point: &Point) -> u32 {
         let words = select_key_bits(key, point);

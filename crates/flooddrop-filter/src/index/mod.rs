@@ -9,6 +9,7 @@ mod build;
 mod cost;
 mod digest;
 mod key;
+mod payload_key;
 mod plan;
 mod segment;
 
@@ -24,17 +25,23 @@ pub(crate) use digest::{Digest, DigestLayout};
 pub use digest::{Entry, WINDOW_COUNT, Window};
 use key::Key;
 pub use key::{KeyHasher, Mixer};
+use payload_key::PayloadKey;
+pub use payload_key::{PayloadSelector, PayloadShape};
 pub(crate) use segment::{ENTRY_WORDS, SCAN_WIDTH, SCAN_WORDS, Segment};
 use segment::{Record, SortKey};
 
 /// An insertion resizes a table of up to this many entries. A larger one waits for a rebuild.
 const MAX_RESIZED_ENTRY_COUNT: usize = 2048;
+/// Each costs a packet within its bounds about as much as the test of one rule. The rules of further
+/// shapes stay in the other tables.
+const MAX_PAYLOAD_TABLE_COUNT: usize = 256;
 
 /// What an index needs of a rule.
 #[derive(Clone, Copy)]
 pub(crate) struct IndexedRule {
     region: Region,
     rank: Rank,
+    payload_key: Option<PayloadKey>,
 }
 
 impl From<&CompiledRule> for IndexedRule {
@@ -42,6 +49,8 @@ impl From<&CompiledRule> for IndexedRule {
         Self {
             region: rule.pattern.compute_region(),
             rank: rule.rank,
+            payload_key: (rule.pattern.get_deferred())
+                .and_then(|it| PayloadKey::from_conditions(it)),
         }
     }
 }
@@ -81,6 +90,8 @@ pub struct Table {
     pub(crate) buckets: Buckets,
     /// No rule in the table has a lower rank.
     pub min_rank: Rank,
+    /// If present, the hash of a packet's payload is added to the initial state of `hasher`.
+    pub payload_selector: Option<PayloadSelector>,
 }
 
 impl Table {
@@ -109,51 +120,113 @@ impl Table {
         self.buckets.describe_segment(index)
     }
 
-    fn measure_fit(&self, region: &Region) -> Option<TableFit> {
-        Some(TableFit {
-            cell_count: self.key.count_cells(region)?,
-            bucket_length: self
-                .buckets
-                .count_entries(self.hasher.hash_point(&self.key, &region.min)),
+    fn get_payload_shape(&self) -> Option<PayloadShape> {
+        self.payload_selector.map(|selector| selector.shape)
+    }
+
+    /// Returns the function that hashes the cells of `rule`, unless its payload has another shape.
+    #[inline]
+    fn select_hasher(&self, rule: &IndexedRule) -> Option<KeyHasher> {
+        let Some(selector) = &self.payload_selector else {
+            return Some(self.hasher);
+        };
+        let key = rule.payload_key.filter(|key| key.shape == selector.shape)?;
+        Some(self.hasher.with_payload_hash(key.hash))
+    }
+
+    /// Returns the number of cells of `rule`, and the hash of the first, if it fits the table.
+    #[inline]
+    fn locate_rule(&self, rule: &IndexedRule) -> Option<(u32, u32)> {
+        Some((
+            self.key.count_cells(&rule.region)?,
+            (self.select_hasher(rule)?).hash_point(&self.key, &rule.region.min),
+        ))
+    }
+
+    fn measure_fit(&self, rule: &IndexedRule) -> Option<TableFit> {
+        self.locate_rule(rule).map(|(cell_count, hash)| TableFit {
+            cell_count,
+            bucket_length: self.buckets.count_entries(hash),
         })
     }
 
-    fn count_excess_entries(&self, region: &Region) -> usize {
-        let hashes = self
-            .key
-            .iter_cells(region)
-            .map(|cell| self.hasher.hash_point(&self.key, &cell.min));
-        hashes
-            .map(|hash| self.buckets.count_excess_entries(hash))
+    fn count_excess_entries(&self, rule: &IndexedRule) -> usize {
+        let hasher = self.select_hasher(rule).unwrap_or(self.hasher);
+        (self.key.iter_cells(&rule.region))
+            .map(|cell| {
+                (self.buckets).count_excess_entries(hasher.hash_point(&self.key, &cell.min))
+            })
             .sum()
     }
 
-    fn insert_rule(&mut self, region: &Region, slot: Slot, rank: Rank, bucket: &mut Vec<Record>) {
+    /// `rule` must fit the table.
+    fn insert_rule(&mut self, rule: &IndexedRule, slot: Slot, bucket: &mut Vec<Record>) {
+        let (rank, hasher) = (rule.rank, self.select_hasher(rule).unwrap_or(self.hasher));
         self.min_rank = self.min_rank.min(rank);
-        for cell in self.key.iter_cells(region) {
-            let hash = self.hasher.hash_point(&self.key, &cell.min);
+        if let Some(selector) = &mut self.payload_selector {
+            selector.add_region(&rule.region);
+        }
+        for cell in self.key.iter_cells(&rule.region) {
+            let hash = hasher.hash_point(&self.key, &cell.min);
             let entry = self.digest_layout.build_entry(&cell, slot);
             self.buckets
                 .insert_entry((entry, SortKey { hash, rank }), bucket);
         }
-        if self.buckets.statistics.entry_count <= MAX_RESIZED_ENTRY_COUNT
-            && self.buckets.is_overloaded()
-        {
+        // No digest separates payloads, so a long bucket of those cannot wait for a rebuild.
+        let is_resizable = self.buckets.statistics.entry_count <= MAX_RESIZED_ENTRY_COUNT
+            || self.payload_selector.is_some();
+        if is_resizable && self.buckets.is_overloaded() {
             self.buckets.resize_directory();
         }
     }
 
     /// Returns false if the rule is not in this table.
-    fn remove_rule(&mut self, region: &Region, slot: Slot, bucket: &mut Vec<Record>) -> bool {
-        self.key.count_cells(region).is_some()
-            && self.key.iter_cells(region).all(|cell| {
-                self.buckets.remove_entry(
-                    self.hasher.hash_point(&self.key, &cell.min),
-                    slot,
-                    bucket,
-                )
+    fn remove_rule(&mut self, rule: &IndexedRule, slot: Slot, bucket: &mut Vec<Record>) -> bool {
+        self.key.count_cells(&rule.region).is_some()
+            && self.select_hasher(rule).is_some_and(|hasher| {
+                self.key.iter_cells(&rule.region).all(|cell| {
+                    (self.buckets).remove_entry(
+                        hasher.hash_point(&self.key, &cell.min),
+                        slot,
+                        bucket,
+                    )
+                })
             })
     }
+}
+
+/// Returns the index of the best of those `tables` that have `shape`, if `rule` fits any.
+fn select_table(
+    tables: &[Table],
+    shape: Option<PayloadShape>,
+    rule: &IndexedRule,
+) -> Option<usize> {
+    cost::select_table(
+        tables.len(),
+        |index| cost::iter_finer_keys(&tables[index].key, tables.iter().map(|table| &table.key)),
+        |index| {
+            let table = &tables[index];
+            (table.get_payload_shape() == shape).then(|| table.measure_fit(rule))?
+        },
+    )
+}
+
+/// Returns the shape of the table for `rule`. It takes one that hashes the payload only if that reads
+/// no further payloads, or if its bucket in the other tables is already long.
+fn select_payload_shape(tables: &[Table], rule: &IndexedRule) -> Option<PayloadShape> {
+    let shape = rule.payload_key?.shape;
+    let selectors = (tables.iter()).filter_map(|table| table.payload_selector.as_ref());
+    let is_covered =
+        (selectors.clone()).any(|it| it.shape == shape && it.covers_region(&rule.region));
+    let has_long_bucket = || {
+        let fit = select_table(tables, None, rule).and_then(|it| tables[it].measure_fit(rule));
+        fit.is_some_and(|fit| fit.bucket_length >= SCAN_WIDTH)
+    };
+    let has_room = || {
+        selectors.count() < MAX_PAYLOAD_TABLE_COUNT
+            || select_table(tables, Some(shape), rule).is_some()
+    };
+    ((is_covered || has_long_bucket()) && has_room()).then_some(shape)
 }
 
 /// How much an index would gain from being built again, with new keys.
@@ -191,8 +264,8 @@ impl Index {
             .partition(|&slot| rules.get_row(slot).rank == ALLOW_RANK);
         let rule_count = allow_slots.len() + other_slots.len();
         let mut index = Self {
-            allowlist: build::build_tables(rules, allow_slots, rng),
-            blocklist: build::build_tables(rules, other_slots, rng),
+            allowlist: build::build_tables(rules, allow_slots, None, rng),
+            blocklist: build::build_blocklist(rules, other_slots, rng),
             history: History {
                 rule_count,
                 initial_rule_count: rule_count,
@@ -231,12 +304,11 @@ impl Index {
     /// Overlaps the cache misses of `edits`, which each would take one after another.
     pub(crate) fn prefetch_edits(&self, edits: &[IndexEdit], workspace: &mut Workspace) {
         let rules = (edits.iter()).flat_map(|edit| edit.old_rule.iter().chain(&edit.new_rule));
-        for IndexedRule { region, rank } in rules {
-            for (index, table) in self.get_tables(*rank).iter().enumerate() {
-                if table.key.count_cells(region).is_some() {
-                    let hash = table.hasher.hash_point(&table.key, &region.min);
+        for rule in rules {
+            for (index, table) in self.get_tables(rule.rank).iter().enumerate() {
+                if let Some((_, hash)) = table.locate_rule(rule) {
                     table.buckets.prefetch_descriptor(hash);
-                    workspace.hashes.push((*rank, index, hash));
+                    workspace.hashes.push((rule.rank, index, hash));
                 }
             }
         }
@@ -249,28 +321,25 @@ impl Index {
     pub(crate) fn apply_edit(&mut self, edit: &IndexEdit, workspace: &mut Workspace) -> usize {
         let (slot, bucket, mut copied_count) = (edit.slot, &mut workspace.bucket, 0);
         self.history.edit_count += 1;
-        if let Some(IndexedRule { region, rank }) = &edit.old_rule {
-            let mut tables = self.get_tables_mut(*rank).iter_mut();
+        if let Some(old_rule) = &edit.old_rule {
+            let mut tables = self.get_tables_mut(old_rule.rank).iter_mut();
             let table = tables
-                .find_map(|table| table.remove_rule(region, slot, bucket).then_some(table))
+                .find_map(|table| table.remove_rule(old_rule, slot, bucket).then_some(table))
                 .unwrap_or_else(|| panic!("the rule in slot {slot} is in no table"));
-            copied_count += table.count_excess_entries(region);
+            copied_count += table.count_excess_entries(old_rule);
             self.history.rule_count -= 1;
         }
         if let Some(new_rule) = &edit.new_rule {
-            let (region, tables) = (&new_rule.region, self.get_tables_mut(new_rule.rank));
-            let iter_finer = |index: usize| {
-                cost::iter_finer_keys(&tables[index].key, tables.iter().map(|table| &table.key))
-            };
-            match cost::select_table(tables.len(), iter_finer, |index| {
-                tables[index].measure_fit(region)
-            }) {
+            let tables = self.get_tables_mut(new_rule.rank);
+            let shape = select_payload_shape(tables, new_rule);
+            match select_table(tables, shape, new_rule) {
                 Some(index) => {
-                    tables[index].insert_rule(region, slot, new_rule.rank, bucket);
-                    copied_count += tables[index].count_excess_entries(region);
+                    tables[index].insert_rule(new_rule, slot, bucket);
+                    copied_count += tables[index].count_excess_entries(new_rule);
                 }
                 None => tables.push(build::build_table(
-                    Key::from_region(region),
+                    Key::from_region(&new_rule.region),
+                    shape,
                     &[slot],
                     |_| *new_rule,
                     &mut workspace.rng,
@@ -334,6 +403,7 @@ impl Index {
                 let version = source.get_layout_version();
                 if table.get_layout_version() == version {
                     table.min_rank = source.min_rank;
+                    table.payload_selector = source.payload_selector;
                     table
                         .buckets
                         .replay_changes(&source.buckets, &mut on_change);

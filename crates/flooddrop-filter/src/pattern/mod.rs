@@ -16,7 +16,7 @@ pub(crate) use packed::{Extension, Head, KEY_LENGTH, PackedPattern, extract_key}
 pub use region::WORD_COUNT;
 pub(crate) use region::{
     DIMENSION_COUNT, DIMENSIONS, Dimension, FLAGS_DIMENSION, LENGTH_DIMENSION, PORT_DIMENSION,
-    Point, Region, TTL_DIMENSION,
+    PROTOCOL_DIMENSION, Point, Region, TTL_DIMENSION,
 };
 
 /// The bits of [`PacketHeader::attributes`] that the index and `attribute_set` cover.

@@ -15,7 +15,7 @@ pub(crate) const DIMENSION_COUNT: usize = 17;
 /// The first dimension after the addresses.
 pub(crate) const PORT_DIMENSION: usize = 8;
 pub(crate) const LENGTH_DIMENSION: usize = 10;
-pub(super) const PROTOCOL_DIMENSION: usize = 13;
+pub(crate) const PROTOCOL_DIMENSION: usize = 13;
 pub(crate) const TTL_DIMENSION: usize = 14;
 /// The dimensions before this one are whole fields or parts of addresses.
 pub(crate) const FLAGS_DIMENSION: usize = 15;
@@ -67,6 +67,13 @@ impl Dimension {
     pub(crate) fn locate_bits(self) -> (usize, usize) {
         (self.byte_offset / 4, self.byte_offset % 4 * 8)
     }
+
+    #[inline]
+    pub(crate) fn read_value(self, header: &PacketHeader) -> u32 {
+        let words: &[u32; WORD_COUNT] = bytemuck::cast_ref(header);
+        let (word_index, position) = self.locate_bits();
+        words[word_index] >> position & self.get_max_value()
+    }
 }
 
 /// A value for each of [`DIMENSIONS`].
@@ -74,15 +81,11 @@ pub(crate) type Point = [u32; DIMENSION_COUNT];
 
 #[inline]
 fn convert_to_point(header: PacketHeader) -> Point {
-    let words: [u32; WORD_COUNT] = bytemuck::cast(header);
-    array::from_fn(|index| {
-        let (word_index, position) = DIMENSIONS[index].locate_bits();
-        words[word_index] >> position & DIMENSIONS[index].get_max_value()
-    })
+    array::from_fn(|index| DIMENSIONS[index].read_value(&header))
 }
 
 /// Inclusive bounds in each dimension.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Region {
     pub(crate) min: Point,
     pub(crate) max: Point,

@@ -15,6 +15,7 @@ use flooddrop_filter::RuleMatch;
 use rand::RngExt;
 
 pub(crate) use generator::Generator;
+pub(crate) use payloads::count_payload_tables;
 
 pub(crate) fn build_upsert(id: u64, matcher: Match, action: Action, observe: bool) -> FilterChange {
     let rule = Rule::new(RuleId::Global(id), Origin::Operator, action, matcher);

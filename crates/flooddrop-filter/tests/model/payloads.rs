@@ -7,7 +7,8 @@ use flooddrop_core::{
     Action, AddressRange, DeferredConditions, Family, Field, FilterChange, Match, PacketHeader,
     PayloadMatch, Prefix, protocol,
 };
-use flooddrop_filter::RuleMatch;
+use flooddrop_filter::export::IndexView;
+use flooddrop_filter::{Filter, RuleMatch};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -28,6 +29,16 @@ const LABELS: [&[u8]; 9] = [
 ];
 
 const SET_NAMES: [&str; 3] = ["first", "second", "third"];
+
+/// Returns the number of tables in which `filter` hashes the payload.
+pub(crate) fn count_payload_tables(filter: &Filter) -> usize {
+    let mut view = IndexView::default();
+    view.follow_filter(filter);
+    (view
+        .iter_tables()
+        .filter_map(|table| table.payload_selector))
+    .count()
+}
 
 impl ReferenceFilter {
     /// Increments each of `counts` for which the first of `rules` has a condition: `payload`,
@@ -102,13 +113,18 @@ impl Generator {
             .collect()
     }
 
-    fn generate_deferred(&mut self) -> DeferredConditions {
+    /// If `is_listed`, its condition on the payload has one of a few shapes.
+    fn generate_deferred(&mut self, is_listed: bool) -> DeferredConditions {
         let (has_payload, has_name) =
             self.select_value(&[(true, false), (false, true), (true, true), (false, false)]);
         let payload = has_payload.then(|| {
             let length = self.rng.random_range(1..=PayloadMatch::MAX_LENGTH);
             let offset = self.rng.random_range(0..=PayloadMatch::MAX_OFFSET);
             let [value, mask]: [[u8; 8]; 2] = self.rng.random();
+            let ((offset, length), mask) = match is_listed {
+                true => (self.select_value(&[(0, 1), (5, 3), (56, 8)]), [0x7e; 8]),
+                false => ((offset, length), mask),
+            };
             let (offset, length) = if has_name { (0, 1) } else { (offset, length) };
             let mask = self.select_value(&[mask, [u8::MAX; 8]]);
             PayloadMatch::new(offset, &value[..length], &mask[..length]).unwrap()
@@ -123,7 +139,8 @@ impl Generator {
     }
 
     /// Adds changes of sets, and gives half of the rules in `changes` deferred conditions. Many of those get the header
-    /// conditions of the previous rule, so that only the payload separates them. Some become limits
+    /// conditions of the previous rule, so that only the payload separates them. In some batches nearly
+    /// all do, as in a list of names. Some become limits
     /// per source, which admit every packet if `has_open_limits`.
     pub(crate) fn add_deferred_conditions(
         &mut self,
@@ -133,7 +150,8 @@ impl Generator {
         for _ in 0..self.rng.random_range(0..3) {
             changes.push(self.generate_set_change());
         }
-        let mut previous = Match::default();
+        let (mut previous, is_list) = (Match::default(), self.rng.random_bool(0.3));
+        let probability = if is_list { 0.98 } else { 0.5 };
         for change in changes {
             let FilterChange::Upsert { rule, observe } = change else {
                 continue;
@@ -144,19 +162,21 @@ impl Generator {
                 let pps = if has_open_limits { 100_000_000 } else { 0 };
                 action = Action::SourceRateLimit { pps };
             }
-            if action != Action::Allow && self.rng.random() {
-                if self.rng.random() {
-                    matcher = previous;
+            if action != Action::Allow && self.rng.random_bool(probability) {
+                if self.rng.random_bool(probability) {
+                    matcher = previous.clone();
                 }
                 for field in [Field::Length, Field::PayloadPrefix] {
                     matcher.set_range(field, None);
                 }
-                matcher.replace_deferred(self.generate_deferred());
+                matcher.replace_deferred(self.generate_deferred(is_list));
                 if matcher.get_source_set_name().is_some() {
                     matcher.set_address_ranges([matcher.get_address_ranges()[0], None]);
                 }
             }
-            previous = matcher.clone();
+            if !is_list || action != Action::Allow || self.rng.random_bool(0.2) {
+                previous = matcher.clone();
+            }
             *change = build_upsert(rule.id.number(), matcher, action, *observe);
         }
     }

@@ -11,11 +11,14 @@ use flooddrop_core::{
     AddressRange, DeferredConditions, Family, Field, Fragment, Match, PacketHeader, Prefix, Role,
     ValueRange, protocol,
 };
+use flooddrop_filter::export::PayloadShape;
 
 /// A smaller baseline says too little about shares.
 const MIN_BASELINE_COUNT: usize = 100;
-/// With this many rules on its payload, a packet takes 30 µs, so 33,000 pps occupy a processor.
+/// With this many tests of its payload, a packet takes 30 µs, so 33,000 pps occupy a processor.
 const MAX_EQUAL_HEADER_COUNT: usize = 1000;
+/// The filter hashes a payload once for each of its shapes, which costs as much as testing one rule.
+const MAX_PAYLOAD_SHAPE_COUNT: usize = 128;
 const CLIENT_PORTS: ValueRange = ValueRange::new(1024, 65_535);
 
 /// The left-aligned source and the other fields of packets that differ in every field.
@@ -150,20 +153,26 @@ fn shows_payload_match(matcher: &Match, header: &PacketHeader) -> bool {
             .is_none_or(|name| name.is_root() && header.dst_port == DNS_PORT)
 }
 
-/// Says so if too many of `matches` differ only in conditions that the filter's index ignores.
+/// Says so if many of `matches` differ only in the payload, and compare too many different parts of it.
 pub(super) fn check_deferred_counts(matches: &[&Match]) -> Option<String> {
+    let reads_payload = |matcher: &&&Match| matcher.get_deferred().reads_payload();
+    let deferred = matches.iter().filter(reads_payload);
+    let shapes: BTreeSet<_> = (deferred.clone())
+        .map(|matcher| PayloadShape::from_conditions(matcher.get_deferred()))
+        .collect();
+    if shapes.len() <= MAX_PAYLOAD_SHAPE_COUNT {
+        return None;
+    }
     let mut counts = HashMap::<_, usize>::new();
-    let mut deferred = matches
-        .iter()
-        .filter(|it| it.get_deferred().reads_payload());
-    deferred.find_map(|&matcher| {
+    deferred.copied().find_map(|matcher| {
         let mut header_conditions = matcher.clone();
         header_conditions.replace_deferred(DeferredConditions::NONE);
         let count = counts.entry(header_conditions).or_default();
         *count += 1;
         (*count > MAX_EQUAL_HEADER_COUNT).then(|| {
             format!(
-                "over {MAX_EQUAL_HEADER_COUNT} rules have the header conditions of \"{matcher}\", and each packet is tested against all of them, at about 30 ns per rule"
+                "over {MAX_EQUAL_HEADER_COUNT} rules have the header conditions of \"{matcher}\", and the list has {} combinations of payload offset, mask and label count; above {MAX_PAYLOAD_SHAPE_COUNT}, each packet is tested against many of its rules, at about 30 ns each",
+                shapes.len()
             )
         })
     })

@@ -15,6 +15,8 @@ pub(crate) const MAX_PAYLOAD_BYTES: usize =
     TCP_LENGTH_BYTES + HEADER_BYTES + MAX_NAME_BYTES + QUESTION_TRAILER_BYTES;
 const _: () = assert!(PayloadMatch::MAX_OFFSET + PayloadMatch::MAX_LENGTH <= MAX_PAYLOAD_BYTES);
 pub(crate) const NAME_WORD_COUNT: usize = MAX_NAME_BYTES.div_ceil(8);
+/// Every label but the root has at least two bytes.
+pub(crate) const MAX_LABEL_COUNT: usize = MAX_NAME_BYTES.div_ceil(2);
 /// Clearing this bit converts an ASCII letter to upper case.
 const LOWER_CASE_BIT: u8 = 0x20;
 
@@ -40,17 +42,24 @@ define_records! {
 
     /// One processor's copy of the start of its packet's payload. Its size is a power of two.
     struct PayloadBuffer {
-        length: u64,
+        length: u32,
+        /// The index of the root in `label_offsets`. The label before it has the next index.
+        root_index: u32,
         /// The bounds of the name in a DNS query. The end is 0 in any other packet.
         name_start: u32,
         name_end: u32,
         /// Bit `n` is set if a label of that name starts at `bytes[n]`.
         label_starts: [u64; MAX_PAYLOAD_BYTES.div_ceil(64)],
-        bytes: [u64; 57],
+        /// The position of each label in the name. That of the first label is the last.
+        label_offsets: [u8; MAX_LABEL_COUNT],
+        bytes: [u64; 41],
     }
 }
 
 const _: () = assert!(size_of::<PayloadBuffer>().is_power_of_two());
+const _: () = assert!(
+    std::mem::offset_of!(PayloadBuffer, bytes) + MAX_PAYLOAD_BYTES <= size_of::<PayloadBuffer>()
+);
 
 impl MaskedWord {
     fn new(value: &[u8], mask: impl Fn(usize) -> u8) -> Self {

@@ -18,7 +18,7 @@ use crate::assembler::{
     SPARE, arguments, at,
 };
 use crate::deferred::{
-    DeferredRecord, MAX_PAYLOAD_BYTES, MaskedWord, NAME_WORD_COUNT, PayloadBuffer,
+    DeferredRecord, MAX_LABEL_COUNT, MAX_PAYLOAD_BYTES, MaskedWord, NAME_WORD_COUNT, PayloadBuffer,
 };
 
 /// The values of `Packet::payload_state` after its initial 0.
@@ -29,8 +29,6 @@ const PAYLOAD_LOADED: u8 = 2;
 const INDEX_MASK: usize = MAX_PAYLOAD_BYTES.next_power_of_two() - 1;
 /// In the third byte of a DNS header, the flag of a response and the opcode. A query has zeros.
 const MESSAGE_KIND_BITS: u8 = 0xf8;
-/// Every label but the last has at least two bytes.
-const MAX_LABEL_COUNT: usize = MAX_NAME_BYTES.div_ceil(2);
 
 fn locate_buffer(
     code: &mut Code,
@@ -41,8 +39,24 @@ fn locate_buffer(
     locate_in_arena(code, register, offset)
 }
 
+/// Points `register` to the packet's payload, or else requests that and ends the function with 0.
+pub(super) fn locate_loaded_buffer(
+    code: &mut Code,
+    packet: Memory<Packet>,
+    register: Register,
+) -> Memory<PayloadBuffer> {
+    code.run_if(!at!(packet.payload_state).equals(PAYLOAD_LOADED), |code| {
+        code.set(at!(packet.payload_state), PAYLOAD_REQUESTED);
+        // This ends the search, which would otherwise test each further row twice.
+        code.set(at!(packet.search.tables.length), 0);
+        code.set(at!(packet.search.entries.length), 0);
+        code.return_value(0);
+    });
+    locate_buffer(code, packet, register)
+}
+
 /// Points [`RESULT`] to the `T` at `index` of the payload.
-fn locate_bytes<T>(
+pub(super) fn locate_bytes<T>(
     code: &mut Code,
     buffer: Memory<PayloadBuffer>,
     index: impl Operand,
@@ -139,6 +153,11 @@ fn find_name(
         code.repeat(counter, MAX_LABEL_COUNT, |code, _| {
             let word = locate_label_starts(code, buffer, index);
             code.set(word, Expression::from(1) << (index & 63) | word);
+            code.set(
+                RESULT,
+                counter + at!(buffer.label_offsets).get_address() - 1,
+            );
+            code.set(RESULT.dereference::<u8>(), index - at!(buffer.name_start));
             let label_length = locate_bytes::<u8>(code, buffer, index);
             code.set(SPARE, label_length);
             code.add(index, SPARE + 1);
@@ -150,6 +169,7 @@ fn find_name(
         });
         code.return_value(0);
     });
+    code.set(at!(buffer.root_index), counter - 1);
     let is_too_long = (index - at!(buffer.name_start)).is_above(MAX_NAME_BYTES);
     let is_cut_off = (index + QUESTION_TRAILER_BYTES).is_above(at!(buffer.length));
     code.set_if(!is_too_long.or(is_cut_off), at!(buffer.name_end), index);
@@ -232,17 +252,8 @@ fn test_payload(
     [address, start]: [Register; 2],
     is_matched: Label,
 ) {
-    code.run_if(!at!(packet.payload_state).equals(PAYLOAD_LOADED), |code| {
-        code.set(at!(packet.payload_state), PAYLOAD_REQUESTED);
-        // This ends the search, which would otherwise test each further row twice.
-        code.set(at!(packet.search.tables.length), 0);
-        code.set(at!(packet.search.entries.length), 0);
-        code.return_value(0);
-    });
-    let (buffer, name_length) = (
-        locate_buffer(code, packet, address),
-        at!(record.name_length),
-    );
+    let buffer = locate_loaded_buffer(code, packet, address);
+    let name_length = at!(record.name_length);
     code.return_if(at!(buffer.length).is_below(at!(record.payload_end)), 0);
     let word = locate_bytes(code, buffer, at!(record.payload_offset));
     require_word(code, word, at!(record.payload));

@@ -18,6 +18,7 @@ mod next_hop;
 mod onset;
 mod overload;
 mod parse;
+mod payload_key;
 mod prefilter;
 mod probe;
 mod repeats;

@@ -10,6 +10,7 @@ use flooddrop_filter::export::{
 };
 
 use super::deferred::{PAYLOAD_REQUESTED, require_payload, test_deferred};
+use super::payload_key::hash_payload;
 use super::{
     Code, Context, Options, Packet, get_address_prefix, get_arena_address, locate_in_arena,
     split_address,
@@ -148,6 +149,10 @@ fn hash_header(
     hash: Register,
 ) {
     code.set(hash, at!(table.initial_state));
+    code.run_rarely_if(!at!(table.hashes_payload).is_zero(), |code| {
+        let payload_hash = code.call(hash_payload, arguments![packet]);
+        code.set(hash, (hash + payload_hash).truncate());
+    });
     code.run_block(|code, done| {
         for index in 0..WORD_COUNT {
             let word = load_from_header::<u32>(packet, at!(table.words[index].offset))

@@ -152,7 +152,7 @@ impl Machine {
         }
     }
 
-    fn call_helper(&mut self, number: i32, [first, second]: [u64; 2]) -> u64 {
+    fn call_helper(&mut self, number: i32, [first, second, third, fourth]: [u64; 4]) -> u64 {
         let is_any_of = |helpers: &[Helper]| helpers.iter().any(|helper| *helper as i32 == number);
         if is_any_of(&[Helper::MapLookupElem]) {
             let index = self.load_value(second, 4);
@@ -166,6 +166,15 @@ impl Machine {
             self.time_ns
         } else if is_any_of(&[Helper::XdpGetBuffLen]) {
             self.frame.len() as u64
+        } else if is_any_of(&[Helper::XdpLoadBytes]) {
+            for index in 0..fourth {
+                self.store_value(
+                    third + index,
+                    1,
+                    self.frame[(second + index) as usize].into(),
+                );
+            }
+            0
         } else if is_any_of(&[Helper::XdpAdjustTail]) {
             let length = (self.frame.len() as u64).wrapping_add(second);
             self.frame.resize(length as usize, 0);
@@ -207,7 +216,8 @@ impl Machine {
                     index += 1;
                 }
                 (0x85, _) if source == 0 => {
-                    registers[0] = self.call_helper(immediate, [registers[1], registers[2]]);
+                    registers[0] =
+                        self.call_helper(immediate, [1, 2, 3, 4].map(|it| registers[it]));
                 }
                 (0x85, _) => {
                     let (start, mut arguments) =

@@ -187,10 +187,8 @@ fn verifier_needs_at_most_a_fifth_of_its_limit() {
         .map(|count| count.trim().parse::<u32>().unwrap())
         .max()
         .unwrap();
-    assert!(
-        max_count < 200_000,
-        "the verifier processed {max_count} instructions"
-    );
+    println!("the verifier processed {max_count} instructions");
+    assert!(max_count < 200_000);
 }
 
 #[test]

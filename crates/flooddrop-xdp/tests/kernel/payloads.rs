@@ -1,14 +1,18 @@
 //! Conditions on the payload and on sets, in rules and in taps, compared with the reference matcher.
 
+use flooddrop_core::dns::DnsSuffix;
 use flooddrop_core::frame::{LinkType, parse_frame};
 use flooddrop_core::{Action, Family, FilterChange, PacketHeader, PacketView, Prefix, protocol};
 use flooddrop_filter::DataPlane;
 use flooddrop_filter::tap::TapOptions;
-use flooddrop_xdp::testing::{XdpAction, process_frame, set_hot_rules};
+use flooddrop_xdp::XdpConfig;
+use flooddrop_xdp::testing::{XdpAction, count_instructions, process_frame, set_hot_rules};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use crate::model::{Generator, ReferenceFilter, generate_changes, parse_upsert};
+use crate::model::{
+    Generator, ReferenceFilter, count_payload_tables, generate_changes, parse_upsert,
+};
 use crate::reference::{check_frame, open_tunnel, wrap_packet};
 use crate::{
     apply_changes, build_config, build_frame, create_data_plane, isolate_thread, take_samples,
@@ -23,6 +27,7 @@ fn rules_and_taps_equal_the_reference_with_deferred_conditions_and_limits_per_so
         ReferenceFilter::default(),
     );
     let (mut frame_count, mut match_counts, mut tapped_count) = (0, [0; 3], 0);
+    let mut payload_table_count = 0;
     for seed in 0..80 {
         let mut generator = Generator::new(seed);
         let id_count = generator.select_value(&[4, 30, 200]);
@@ -34,6 +39,7 @@ fn rules_and_taps_equal_the_reference_with_deferred_conditions_and_limits_per_so
             generator.add_deferred_conditions(&mut changes, seed % 2 == 0);
             reference.apply_changes(&changes);
             apply_changes(&data_plane, changes.drain(..));
+            payload_table_count += count_payload_tables(data_plane.get_filter());
             if generator.rng.random() {
                 let ids = reference.rules.keys().copied();
                 set_hot_rules(&data_plane, &ids.sample(&mut generator.rng, 12));
@@ -80,6 +86,37 @@ fn rules_and_taps_equal_the_reference_with_deferred_conditions_and_limits_per_so
         match_counts.iter().all(|count| *count > frame_count / 200) && tapped_count > 50,
         "the conditions decided {match_counts:?} of {frame_count} frames, and taps took {tapped_count}"
     );
+    assert!(payload_table_count > 100, "{payload_table_count} tables");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn instructions_per_packet_do_not_grow_with_the_names_of_one_destination() {
+    isolate_thread();
+    let build_query = |port: u16, name: String| {
+        let query = (name.parse::<DnsSuffix>().unwrap()).build_query(protocol::UDP);
+        let mut header = PacketHeader::new([198, 18, 0, 1].into(), protocol::UDP);
+        (header.dst_port, header.length) = (port, 28 + u16::try_from(query.len()).unwrap());
+        [&build_frame(&header)[..42], &query].concat()
+    };
+    let data_plane = create_data_plane(&XdpConfig::default());
+    let build_rule = |id| {
+        let terms = format!("dst_addr=198.18.0.1 dst_port=53 dns_name=n{id}.example");
+        parse_upsert(id, &terms, Action::Drop)
+    };
+    // The first batch builds the index, and the others edit it.
+    for ids in [0..100, 100..200, 200..400, 400..10_000] {
+        apply_changes(&data_plane, ids.clone().map(build_rule));
+        for (port, suffix, passed_count) in
+            [(53, "EXAMPLE", 0), (53, "test", 100), (54, "example", 100)]
+        {
+            let build_frame = |id| build_query(port, format!("www.N{id}.{suffix}"));
+            let frames = ids.clone().rev().take(100).map(build_frame);
+            let count = count_instructions(&data_plane, frames).unwrap();
+            assert_eq!(count.passed_frames, passed_count);
+            assert!(count.instructions < 100 * 2000, "{count:?} for {ids:?}");
+        }
+    }
 }
 
 /// The kernel splits a test frame after about 3,500 bytes. Extension headers move the query there.
@@ -95,7 +132,7 @@ fn name_is_read_across_two_buffers() {
     let mut header = PacketHeader::new("2001:db8::1".parse().unwrap(), protocol::UDP);
     header.length = 9000;
     let mut frames = ["x.bank.example", "x.bank.exampla"].map(|name| {
-        let name: flooddrop_core::dns::DnsSuffix = name.parse().unwrap();
+        let name: DnsSuffix = name.parse().unwrap();
         [
             &build_frame(&header)[..62],
             &name.build_query(protocol::UDP),

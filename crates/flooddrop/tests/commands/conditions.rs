@@ -64,20 +64,25 @@ fn payload_and_name_are_staged_explained_exported_and_imported() {
 }
 
 #[test]
-fn long_list_of_names_for_one_destination_needs_confirmation() {
+fn long_list_for_one_destination_needs_confirmation_only_with_many_masks() {
     let fleet = Fleet::start();
-    let import_names = |rule_count: usize, destination_count: usize| {
-        let format_rule = |index| {
-            let host = index % destination_count;
-            format!("dst_addr=198.18.0.{host} dns_name=n{index}.example")
-        };
-        let lines: Vec<_> = (0..rule_count).map(format_rule).collect();
-        fleet.write_file("names.txt", &lines.join("\n"));
-        "rule import names.txt"
+    let import_list = |rule_count: usize, format_terms: &dyn Fn(usize) -> String| {
+        let lines: Vec<_> = (0..rule_count).map(format_terms).collect();
+        fleet.write_file("list.txt", &lines.join("\n"));
+        "rule import list.txt"
     };
-    fleet.assert_error(import_names(1001, 1), "each packet is tested against");
-    fleet.get_text(&format!("{} --confirm-broad", import_names(1001, 1)));
-    fleet.get_text(import_names(2000, 2));
+    let import_masks = |rule_count: usize, destination_count: usize| {
+        import_list(rule_count, &|index| {
+            let host = index % destination_count;
+            format!("dst_addr=198.18.0.{host} payload=8:ffffff/ff{index:04x}")
+        })
+    };
+    fleet.assert_error(import_masks(1001, 1), "each packet is tested against");
+    fleet.get_text(&format!("{} --confirm-broad", import_masks(1001, 1)));
+    fleet.get_text(import_masks(2000, 2));
+    fleet.get_text(import_list(2000, &|index| {
+        format!("dst_addr=198.18.0.1 dns_name=n{index}.example")
+    }));
 }
 
 #[test]

@@ -49,7 +49,7 @@ struct Case {
     family: Family,
     rule_count: u32,
     victim_count: u32,
-    /// `N` stands for the number of the rule.
+    /// `N` stands for the number of the rule, and `H` for that in eight hexadecimal digits.
     conditions: &'static str,
     action: Action,
     /// Whether the sources are in the set, or else random.
@@ -78,7 +78,7 @@ const PAYLOAD_CASE: Case = Case {
 };
 
 #[rustfmt::skip]
-const CASES: [Case; 10] = [
+const CASES: [Case; 12] = [
     SET_CASE,
     Case { name: "set_miss", has_listed_sources: false, is_dropped: false, ..SET_CASE },
     Case { name: "set_hit_ipv6", family: Family::V6, ..SET_CASE },
@@ -87,6 +87,8 @@ const CASES: [Case; 10] = [
     Case { name: "name_hit", conditions: "dns_name=zoneN.example", ..PAYLOAD_CASE },
     Case { name: "name_miss", conditions: "dns_name=other.example", is_dropped: false, ..PAYLOAD_CASE },
     Case { name: "name_miss_100_rules", rule_count: 100, conditions: "dns_name=N.example", is_dropped: false, ..PAYLOAD_CASE },
+    Case { name: "name_miss_100000_rules", rule_count: 100_000, conditions: "dns_name=N.example", is_dropped: false, ..PAYLOAD_CASE },
+    Case { name: "payload_miss_100000_rules", rule_count: 100_000, conditions: "payload=13:H", is_dropped: false, ..PAYLOAD_CASE },
     Case { name: "source_limit_heavy", conditions: "", action: Action::SourceRateLimit { pps: 1 }, has_listed_sources: true, ..PAYLOAD_CASE },
     Case { name: "source_limit_spoofed", conditions: "", action: Action::SourceRateLimit { pps: 1000 }, is_dropped: false, ..PAYLOAD_CASE },
 ];
@@ -112,7 +114,8 @@ impl Case {
     /// Returns the rules, or with `is_baseline` drop rules for their header conditions.
     fn build_rules(self, is_baseline: bool) -> Result<Vec<FilterChange>> {
         let build_rule = |number: u32| {
-            let conditions = self.conditions.replace('N', &number.to_string());
+            let conditions = (self.conditions.replace('N', &number.to_string()))
+                .replace('H', &format!("{number:08x}"));
             let victim = self.get_victim(number);
             let mut matcher: Match =
                 format!("dst_addr={victim} dst_port=53 {conditions}").parse()?;

@@ -59,7 +59,7 @@ pub(crate) struct Arguments {
     /// The established TCP flows
     #[arg(long, default_value_t = 100_000)]
     flow_count: u32,
-    /// Keep an interface up that the filter is not attached to, so that it must look TCP sockets up
+    /// Keep an interface up that the filter is not attached to, as a management port is
     #[arg(long)]
     unattached_interface: bool,
     /// Generate the programs without admission control, so that the cases `shed_*` fail
