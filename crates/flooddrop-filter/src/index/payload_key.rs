@@ -3,8 +3,8 @@
 //! Their table adds a hash of those bytes to that of the header. A packet's hash selects a bucket and
 //! decides nothing, so it may be arbitrary for a packet that lacks the bytes.
 
-use flooddrop_core::dns::DnsQuestion;
-use flooddrop_core::{DeferredConditions, PacketHeader};
+use flooddrop_core::dns::{DnsQuestion, DnsSuffix};
+use flooddrop_core::{DeferredConditions, PacketHeader, PayloadMatch};
 
 use crate::pattern::{DIMENSIONS, PORT_DIMENSION, PROTOCOL_DIMENSION, Region};
 
@@ -31,10 +31,10 @@ impl PayloadShape {
     /// Returns the shape of `conditions`, unless they fix no bit of a payload.
     pub fn from_conditions(conditions: &DeferredConditions) -> Option<Self> {
         let payload = conditions.payload.as_ref();
-        let label_count = (conditions.dns_name.as_ref()).map_or(0, |name| name.count_labels());
+        let label_count = (conditions.dns_name.as_ref()).map_or(0, DnsSuffix::count_labels);
         let shape = Self {
             mask: payload.map_or(0, |payload| load_word(payload.mask())),
-            offset: u8::try_from(payload.map_or(0, |payload| payload.offset())).ok()?,
+            offset: u8::try_from(payload.map_or(0, PayloadMatch::offset)).ok()?,
             label_count: u8::try_from(label_count).ok()?,
         };
         (shape.mask != 0 || shape.label_count != 0).then_some(shape)
@@ -65,7 +65,7 @@ fn compute_hash(word: u64, suffix: &[u8]) -> u32 {
         let product = (hash ^ word).wrapping_mul(PayloadShape::MULTIPLIER);
         product ^ product >> 32
     });
-    (hash & u64::from(u32::MAX)) as u32
+    (hash & 0xffff_ffff) as u32
 }
 
 /// The hash that every packet which matches a rule has in a table of `shape`.

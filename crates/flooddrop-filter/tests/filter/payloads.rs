@@ -170,7 +170,7 @@ fn rules_with_more_shapes_than_tables_still_match() {
         parse_upsert(id, &terms, Action::Drop)
     };
     for batch_length in [1, 3000] {
-        let (filter, rules) = (Filter::new(), Vec::from_iter((0..3000).map(build_rule)));
+        let (filter, rules) = (Filter::new(), (0..3000).map(build_rule).collect::<Vec<_>>());
         rules
             .chunks(batch_length)
             .for_each(|batch| filter.apply(batch));

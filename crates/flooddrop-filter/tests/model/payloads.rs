@@ -121,9 +121,10 @@ impl Generator {
             let length = self.rng.random_range(1..=PayloadMatch::MAX_LENGTH);
             let offset = self.rng.random_range(0..=PayloadMatch::MAX_OFFSET);
             let [value, mask]: [[u8; 8]; 2] = self.rng.random();
-            let ((offset, length), mask) = match is_listed {
-                true => (self.select_value(&[(0, 1), (5, 3), (56, 8)]), [0x7e; 8]),
-                false => ((offset, length), mask),
+            let ((offset, length), mask) = if is_listed {
+                (self.select_value(&[(0, 1), (5, 3), (56, 8)]), [0x7e; 8])
+            } else {
+                ((offset, length), mask)
             };
             let (offset, length) = if has_name { (0, 1) } else { (offset, length) };
             let mask = self.select_value(&[mask, [u8::MAX; 8]]);

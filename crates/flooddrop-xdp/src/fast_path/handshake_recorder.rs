@@ -5,6 +5,7 @@
 //! the links of Linux 6.6. Before that they would need a qdisc, which can conflict with the operator's.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::os::fd::OwnedFd;
 
@@ -67,13 +68,19 @@ impl HandshakeRecorder {
         header: LinkHeader,
         objects: &KernelObjects,
     ) -> io::Result<()> {
-        if !self.programs.contains_key(&header) {
-            let program = build_handshake_program(header);
-            let program = sys::load_program(&program, Hook::Egress, &objects.get_maps())?;
-            self.programs.insert(header, program);
-        }
+        let program = match self.programs.entry(header) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let program = build_handshake_program(header);
+                entry.insert(sys::load_program(
+                    &program,
+                    Hook::Egress,
+                    &objects.get_maps(),
+                )?)
+            }
+        };
         // An entry of `links` proves nothing, because another interface can have taken its index.
-        match sys::create_link(&self.programs[&header], Hook::Egress, index, EGRESS_LINK.1) {
+        match sys::create_link(program, Hook::Egress, index, EGRESS_LINK.1) {
             Err(error) if error.raw_os_error() == Some(libc::EEXIST) => Ok(()),
             result => {
                 let link = result?;
