@@ -21,7 +21,7 @@ pub struct ConnectionOptions {
     /// The directory of a local fleet from `fleet up`
     #[arg(long, global = true, env = "FLOODDROP_FLEET", value_name = "DIR")]
     fleet: Option<PathBuf>,
-    /// The agent of --fleet to ask [default: the first that answers]
+    /// The agent of --fleet to ask [default: the first that is ready]
     #[arg(long, global = true, value_name = "NAME")]
     server: Option<String>,
     /// The agent's API [default: that of --agent-config]

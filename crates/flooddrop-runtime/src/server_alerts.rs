@@ -35,16 +35,20 @@ pub fn list_alerts(
             "this server has not yet reached the rule log; a new fleet's log needs `flooddrop log bootstrap`",
         );
     } else if !status.log.is_connected {
+        let cause = match status.log.diverged_from {
+            Some(_) => "this server has diverged, and applies no change of the rule log",
+            None => "the rule log is unreachable",
+        };
         add_alert(
             AlertCode::LogDisconnected,
-            "the rule log is unreachable; the last rules and local detection stay in force",
+            &format!("{cause}; the last rules and local detection stay in force"),
         );
     }
     if let Some(cursor) = status.log.diverged_from {
         add_alert(
             AlertCode::LogDiverged,
             &format!(
-                "revision {} has changes that the log, at revision {}, has lost; this server keeps its rules until an operator adopts the log",
+                "revision {} has changes that the log, at revision {}, has lost; this server keeps its rules until `flooddrop adopt-log`",
                 status.revision, cursor.revision
             ),
         );

@@ -51,6 +51,23 @@ fn check_adoption(fleet: &mut TestFleet, backup: &[u8]) {
 }
 
 #[test]
+fn diverged_agent_does_not_report_the_log_as_unreachable() {
+    let mut fleet = TestFleet::start_sites(&[1]);
+    let client = fleet.create_client(0);
+    let backup = back_up_replica(&fleet);
+    let token = json!({"name": "on-call", "access": "operator"});
+    client
+        .send_request("POST", "/v1/tokens", &token)
+        .expect_status(201);
+    restore_replica(&mut fleet, &backup);
+    wait_until("the agent has diverged and is disconnected", || {
+        client.has_alert("log_diverged") && client.has_alert("log_disconnected")
+    });
+    let alerts = client.get_json("/v1/status")["alerts"].to_string();
+    assert!(!alerts.contains("unreachable"), "{alerts}");
+}
+
+#[test]
 fn tokens_are_those_of_the_restored_log_by_the_reply_to_its_adoption() {
     let mut fleet = TestFleet::start_sites(&[1]);
     for _ in 0..3 {

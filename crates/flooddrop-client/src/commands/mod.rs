@@ -133,7 +133,7 @@ pub enum ClientCommand {
     /// Turn on a release's new features once every node runs it
     #[command(subcommand, after_help = "Example:\n  flooddrop upgrade finish")]
     Upgrade(upgrade::UpgradeCommand),
-    /// Revoke a compromised or retired host
+    /// Invite new hosts, revoke retired ones, and follow a key rotation
     #[command(
         subcommand,
         after_help = "Example:\n  flooddrop host revoke ams-7 --reason 'disk stolen'"

@@ -40,7 +40,8 @@ impl UpgradeCommand {
                 level.as_u64() >= Some(latest.0.into()),
                 "the log is at feature level {level}, not {latest}, because this agent runs an earlier release; upgrade every node first"
             );
-            return session.print_confirmation(&reply, "Raised the feature level");
+            let confirmation = format!("The log is at feature level {level}");
+            return session.print_confirmation(&reply, &confirmation);
         }
         session
             .output

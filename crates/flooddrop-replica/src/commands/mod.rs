@@ -173,6 +173,11 @@ async fn back_up_log(peers: &Peers, path: &Path) -> anyhow::Result<String> {
     Ok(format!("Wrote {content} to {}.{caveat}", path.display()))
 }
 
+/// Follows a bootstrap that no agent has answered. The agents of a new fleet have no state to report.
+const NO_EARLIER_LOG_NOTE: &str = "\nNo agent reported an earlier log. If this log replaces a lost one, \
+    revoked hosts may be valid again until you run `flooddrop adopt-log` through a diverged agent. \
+    A new fleet needs nothing more.";
+
 async fn restart_log(
     peers: &Peers,
     source: EpochSource,
@@ -199,8 +204,13 @@ async fn restart_log(
          confirm writes; list them again, or stop them and pass --without-absent-replicas"
     );
     let may_lack_revocations = without_absent_replicas || !matches!(source, EpochSource::Replicas);
+    let is_bootstrap = matches!(source, EpochSource::EmptyLog);
     let started = start_epoch(peers, &reports, source).await?;
-    let caveat = describe_absent_agents(&started).filter(|_| may_lack_revocations);
+    let caveat = if is_bootstrap && started.complete_answer_count == 0 {
+        Some(NO_EARLIER_LOG_NOTE.to_owned())
+    } else {
+        describe_absent_agents(&started).filter(|_| may_lack_revocations)
+    };
     let expiries = match started.expired_rule_count {
         0 => String::new(),
         count => format!("\nOmitted {count} of its rules, which had expired since."),

@@ -61,7 +61,11 @@ async fn bootstrap_founds_a_log_only_once() {
     cluster.start_replicas(0..2).await;
     check_refusal(&cluster, &["bootstrap"], "start it first").await;
     cluster.start_replicas([2]).await;
-    run_command(&cluster, &["bootstrap"]).await.unwrap();
+    let output = run_command(&cluster, &["bootstrap"]).await.unwrap();
+    assert!(
+        output.ends_with("A new fleet needs nothing more."),
+        "{output}"
+    );
     check_refusal(&cluster, &["bootstrap"], "nothing was changed").await;
     cluster.save_rules(1).await;
     let table = run_command(&cluster, &["status"]).await.unwrap();

@@ -1,4 +1,4 @@
-//! Named tokens, staged rules and feeds.
+//! Named tokens, staged rules, feeds, and the feature level that they need.
 
 use serde_json::json;
 
@@ -206,4 +206,13 @@ fn a_new_fleet_accepts_a_policy_file_that_is_older_than_it() {
         });
     }
     fleet.get_text("policy set --file policy.json");
+}
+
+#[test]
+fn upgrade_finish_at_the_latest_level_claims_no_change() {
+    let output = Fleet::start().get_text("upgrade finish");
+    assert!(
+        output.starts_with("The log is at feature level "),
+        "{output}"
+    );
 }
