@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flooddrop_core::MonotonicTime;
 
-use crate::timing::PROGRESS_TIMEOUT;
+use crate::timing::{PROGRESS_TIMEOUT, RECONNECT_TIMEOUT};
 
 /// A probe queues behind the requests before it, which may take this long for each byte: 2 MB/s.
 const TIMEOUT_PER_QUEUED_BYTE: Duration = Duration::from_nanos(500);
@@ -15,6 +15,8 @@ const TIMEOUT_PER_QUEUED_BYTE: Duration = Duration::from_nanos(500);
 /// answer carries the request's TCP acknowledgement. So one that would travel alone waits longer.
 const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const SOLE_PROBE_INTERVAL: Duration = Duration::from_millis(450);
+/// A probe behind more bytes than this may only be on a slow link: 4 s at 32 kbit/s.
+const MAX_STALLED_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct DeliveryProbe {
@@ -22,7 +24,10 @@ pub(super) struct DeliveryProbe {
     queued_byte_count: Option<usize>,
     /// The timeout of the unanswered probe.
     deadline: Option<MonotonicTime>,
-    has_failed: bool,
+    /// When a probe first timed out, if none has been answered since.
+    failed_at: Option<MonotonicTime>,
+    /// The bytes ahead of the unanswered probes.
+    unanswered_byte_count: usize,
     sent_at: MonotonicTime,
     min_round_trip: Option<Duration>,
 }
@@ -30,7 +35,14 @@ pub(super) struct DeliveryProbe {
 impl DeliveryProbe {
     /// Returns whether a probe has timed out, and none has been answered since.
     pub(super) const fn has_failed(&self) -> bool {
-        self.has_failed
+        self.failed_at.is_some()
+    }
+
+    /// Returns whether the path has failed for so long that TCP's next retransmission may come over
+    /// 5 s after its repair.
+    pub(super) fn is_stalled(&self, now: MonotonicTime) -> bool {
+        self.unanswered_byte_count <= MAX_STALLED_BYTES
+            && (self.failed_at).is_some_and(|time| now - time >= RECONNECT_TIMEOUT)
     }
 
     /// Makes a probe due, behind `byte_count` more bytes.
@@ -40,15 +52,19 @@ impl DeliveryProbe {
 
     /// Returns the shortest round trip that a probe has taken.
     pub(super) fn record_acknowledgement(&mut self, now: MonotonicTime) -> Duration {
-        (self.has_failed, self.deadline) = (false, None);
+        (self.failed_at, self.deadline, self.unanswered_byte_count) = (None, None, 0);
         let round_trip = (now - self.sent_at).min(self.min_round_trip.unwrap_or(Duration::MAX));
         *self.min_round_trip.insert(round_trip)
     }
 
     /// Returns whether the path has just failed.
     pub(super) fn detect_failure(&mut self, now: MonotonicTime) -> bool {
-        self.deadline.take_if(|deadline| now >= *deadline).is_some()
-            && !std::mem::replace(&mut self.has_failed, true)
+        let is_new =
+            self.deadline.take_if(|deadline| now >= *deadline).is_some() && !self.has_failed();
+        if is_new {
+            self.failed_at = Some(now);
+        }
+        is_new
     }
 
     /// Returns whether to send a probe now.
@@ -59,11 +75,12 @@ impl DeliveryProbe {
             SOLE_PROBE_INTERVAL
         };
         let is_due = self.deadline.is_none()
-            && (self.queued_byte_count.is_some() || self.has_failed)
+            && (self.queued_byte_count.is_some() || self.has_failed())
             && now - self.sent_at >= interval;
         if is_due {
             self.sent_at = now;
             let byte_count = self.queued_byte_count.take().unwrap_or(0);
+            self.unanswered_byte_count += byte_count;
             self.deadline =
                 Some(now + PROGRESS_TIMEOUT + TIMEOUT_PER_QUEUED_BYTE.mul_f64(byte_count as f64));
         }

@@ -65,3 +65,36 @@ fn proposal_in_transit_while_log_time_stands_still_creates_no_rule() {
         assert_eq!(time, None, "seed {seed}");
     }
 }
+
+/// The replicas' reports keep arriving on idle connections, whose probes wait for TCP's backoff.
+#[test]
+fn site_catches_up_soon_after_a_long_one_way_partition() {
+    for seed in 0..4 {
+        let mut fleet = start_custom_fleet(FleetConfig {
+            seed,
+            servers_per_site: 3,
+            hub_count: 1,
+            ..FleetConfig::default()
+        });
+        // Every server has then connected to every replica.
+        fleet.run_for(2 * SECOND);
+        let cut = Cut {
+            is_one_way: true,
+            ..Cut::around(0..3)
+        };
+        fleet.inject_fault(Fault::Partition(cut));
+        // The stream stalls after a second without acknowledgements.
+        fleet.run_for(2 * SECOND);
+        let id = fleet.save_idle_rule();
+        fleet.run_for(SECOND * 7 / 2);
+        // Without the other sites, only the idle connections are left.
+        (3..9).for_each(|host| fleet.inject_fault(Fault::Kill(host)));
+        fleet.run_for(2 * SECOND);
+        assert!(!fleet.enforces_rule(0, id));
+        fleet.inject_fault(Fault::Heal(cut));
+        let delay = fleet.run_until(3 * SECOND, |fleet| {
+            (0..3).all(|host| fleet.enforces_rule(host, id))
+        });
+        assert!(delay.is_some(), "seed {seed}");
+    }
+}
