@@ -22,7 +22,25 @@ removes its samples since the onset, as a mined flood's does. None of the 170 co
 
 That run had 3 lapses, of 0.3 to 1.5 s, on starved hosts. A wider rule replaced the one that dropped the flood. The servers found the rest of the flood in their history and held the wider rule,
 so nothing dropped it until the site had counted. A server whose replaced rule has matched a sample now enforces its successor while it asks. The simulator repeats the lapse without any starvation.
-That is only half of a fix: in 18 of 100 seeds, the site's verdict then holds the wider rule, and the replaced one is gone. A `known_bug_` test has that case.
+That is only half of a fix: in 18 of 100 seeds, the site's verdict then holds the wider rule, and the replaced one is gone.
+
+**The hold was wrong in those seeds.** The rest of the flood had exactly three samples in the baseline. Two are tolerated, and four show an onset, which leaves them out of the baseline.
+Three samples in the newest segment, with none before, now count as an onset for a hold too. The check for a service that has just begun still applies to them.
+
+**A hold can also be right.** A server now remembers the merged rules that it enforced. When it holds their successor, it adds a local copy of each in the same batch of events.
+Like the narrowed parts of a held rule, the copy is not proposed, and lasts until at most 3 s after the hold. Three conditions keep it from reviving or spreading a wrong rule:
+
+- A suppression or a snapshot makes the server forget the merged rule. A snapshot cannot show whether that was merged or withdrawn.
+- A peer fetches a copy only while an automatic rule of its own log covers it. A server that lags can make one after the withdrawal.
+- The site must have accepted the merged rule: it is not held or questioned, and arrived 250 to 500 ms earlier or more. Without that, a server with no sample of a small service copied a rule that its peers held, and repair spread it.
+
+| option | why not |
+| --- | --- |
+| Keep the merged rule in each server's filter only | It would have no listed ID to withdraw, and a restarted server would lack it |
+| Ask the site about the merged rule as a part of the held one | The flood passes for the rounds between the two verdicts |
+| Copy only rules that have matched a sample at this server | A server has no sample of a flood of 4,000 pps after 9 s with a probability of 0.25% (computed), and would pass it until repair |
+
+The four tests in `merged_rules.rs` passed on each of 100 seeds. A rule that is merged within half a second of its arrival, or while the whole site takes a snapshot, still gets no copy.
 
 ## What was rejected
 

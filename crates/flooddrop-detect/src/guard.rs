@@ -65,6 +65,13 @@ impl Guard {
         })
     }
 
+    pub(crate) fn is_questioned(&self, id: RuleId) -> bool {
+        matches!(
+            self.rules.get(&id),
+            Some((GuardState::Questioned { .. }, _))
+        )
+    }
+
     /// Questions the rule of `candidate`, unless the site has decided on it. This server asks the
     /// site at `next_query_time`, if there is no verdict by then.
     fn question_rule(

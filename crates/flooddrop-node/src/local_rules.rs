@@ -82,7 +82,7 @@ impl LocalRule {
     }
 
     /// Returns a deadline with which the rule is idle for over half of its TTL, and so is not proposed.
-    fn get_idle_deadline(&self, now: MonotonicTime) -> MonotonicTime {
+    pub(crate) fn get_idle_deadline(&self, now: MonotonicTime) -> MonotonicTime {
         now + (self.ttl / 3).min(MAX_RETENTION_INTERVAL)
     }
 
@@ -319,14 +319,15 @@ impl LocalRules {
         }
     }
 
-    /// Keeps the rule with `matcher` from the log until it is renewed, unless `renewals` lists it.
-    pub(crate) fn defer_proposal(&mut self, matcher: &Match, renewals: &[RuleId]) {
-        if let Some(entry) = self
-            .index
-            .get(matcher)
-            .and_then(|number| self.rules.get_mut(number))
-        {
-            entry.is_proposed &= renewals.contains(&entry.rule.id);
+    /// Keeps the rules that cover `matcher` from the log until they are renewed, other than those
+    /// that `is_reported` selects.
+    pub(crate) fn defer_proposals(&mut self, matcher: &Match, is_reported: impl Fn(&Rule) -> bool) {
+        for (_, number) in self.index.iter_nested(matcher) {
+            if let Some(entry) = self.rules.get_mut(number)
+                && entry.rule.matcher.covers(matcher)
+            {
+                entry.is_proposed &= is_reported(&entry.rule);
+            }
         }
     }
 

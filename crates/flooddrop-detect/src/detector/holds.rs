@@ -112,6 +112,10 @@ impl Detector {
         tally: &Tally,
         decision: &mut Decision,
     ) {
+        let candidates = (candidates
+            .iter()
+            .map(|counted| counted.exclude_newest_onset()))
+        .collect_vec();
         let mut held = Vec::new();
         let mut released: Vec<CountedCandidate> = Vec::new();
         let has_recent_collateral = |counted: &CountedCandidate| {

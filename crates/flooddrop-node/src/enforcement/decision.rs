@@ -10,7 +10,9 @@ use flooddrop_detect::{
 };
 use flooddrop_log::{EncodedRule, LogState, RefusalKind};
 
+use super::merged_rules::{COPY_REASON_PREFIX, is_orphaned_copy};
 use super::{Enforcement, EnforcementContext, is_permitted};
+use crate::EnforcementLevel;
 use crate::local_rules::{EndCause, LocalRule, MAX_LOCAL_RULES};
 use crate::site_view::SiteView;
 
@@ -26,10 +28,11 @@ const MAX_RULES_WITH_SHORT_TTL: usize = 1024;
 
 /// Where the match of a new local rule comes from.
 #[derive(Clone, Copy)]
-enum MatchSource {
+pub(super) enum MatchSource {
     Mined,
     Imported(ImportCause),
     GlobalRule(RuleId),
+    MergedRule(RuleId),
     Saturation(SaturationCause),
 }
 
@@ -47,6 +50,8 @@ impl Enforcement {
         for hold in &decision.holds {
             self.apply_hold(context.state, *hold);
         }
+        self.merged_rules.record_round(now);
+        self.copy_merged_rules(context, site);
         let is_behind = self.lacks_peer_decision(site);
         for new_rule in &decision.new_rules {
             // Global rules do not count: they reach the servers of a site in different rounds.
@@ -169,6 +174,7 @@ impl Enforcement {
             {
                 self.local_rules.end_rule(copy.rule.id, EndCause::Withdrawn);
             }
+            self.merged_rules.record_hold(hold.rule);
             self.releases.is_stale = true;
             let (modes, rules) = self.split_modes(state);
             let changes = modes.update_rules(rules, [hold.rule]);
@@ -231,7 +237,7 @@ impl Enforcement {
         self.local_rules.find_equal(&rule.matcher).is_none()
     }
 
-    fn create_local_rule(
+    pub(super) fn create_local_rule(
         &mut self,
         context: &mut EnforcementContext,
         site: &SiteView,
@@ -284,16 +290,21 @@ impl Enforcement {
                     MatchSource::Imported(cause) => Some(cause.get_reason().into()),
                     MatchSource::Saturation(cause) => Some(cause.get_reason().into()),
                     MatchSource::GlobalRule(id) => Some(format!("copy of rule {id}").into()),
+                    MatchSource::MergedRule(id) => Some(format!("{COPY_REASON_PREFIX}{id}").into()),
                 },
                 ..Author::new(self.site, site.control.author.server)
             },
             evidence: Some(Arc::new(new_rule.evidence)),
             ..Rule::new(RuleId::Local(0), Origin::Automatic, action, matcher)
         };
-        let entry = LocalRule {
+        let mut entry = LocalRule {
             position: state.cursor().into(),
             ..LocalRule::new(rule, site.status.round, ttl, clock.now + ttl)
         };
+        // The site has reported no flood, so only the successor's hold keeps such a copy.
+        if matches!(source, MatchSource::MergedRule(_)) {
+            (entry.deadline, entry.is_proposed) = (entry.get_idle_deadline(clock.now), false);
+        }
         if replaced_ids.is_empty() {
             self.make_room(context);
         }
@@ -333,6 +344,9 @@ impl Enforcement {
     ) -> bool {
         // A server without a current policy checks its rules when it starts to enforce them.
         if self.is_active() && !is_permitted(state, &self.suppressions, &entry.rule.matcher) {
+            return false;
+        }
+        if self.level == EnforcementLevel::Full && is_orphaned_copy(state, &entry.rule) {
             return false;
         }
         let id = entry.rule.id;

@@ -8,6 +8,7 @@ use flooddrop_log::{AppliedChange, Change, EncodedRule, LogState};
 use super::{Enforcement, EnforcementContext};
 use crate::local_rules::{EndCause, MAX_RUNNING_REPORT_AGE};
 use crate::overrides::find_derived_match;
+use crate::site_view::SiteView;
 use crate::summary::Position;
 use crate::suppressions::{ExpiredSuppressions, split_around};
 use crate::withdrawals::is_auxiliary_suppression;
@@ -59,6 +60,7 @@ impl Enforcement {
         for id in state.rules().iter_ended_since(previous.rules()) {
             self.unregister_rule(context, id);
         }
+        self.merged_rules.clear();
         self.suppressions.replace_state(state);
         self.apply_unseen_withdrawals(context.clock.now, state, previous);
         self.replace_rules(context, previous.rules());
@@ -114,6 +116,7 @@ impl Enforcement {
     pub(crate) fn apply_batch(
         &mut self,
         context: &mut EnforcementContext,
+        site: &SiteView,
         changes: Vec<AppliedChange>,
     ) {
         let (state, is_full) = (context.state, self.level == EnforcementLevel::Full);
@@ -136,6 +139,7 @@ impl Enforcement {
                     || versions.any(|rule| self.view_rules(state).enforces_global_rule(rule));
             }
         }
+        self.copy_merged_rules(context, site);
         // Events without the drop rules' revisions would have gaps, so a snapshot stands for them.
         if needs_snapshot {
             self.replace_rules(context, state.rules());
@@ -193,6 +197,7 @@ impl Enforcement {
                 if !is_auxiliary_suppression(state, suppression) =>
             {
                 self.suppressions.insert(suppression);
+                (self.merged_rules).remove_overlapping_rules(&suppression.matcher);
                 // The suppression may end in the same batch, so the local rules end now.
                 let withdrawn = self.local_rules.withdraw_overlapping_rules(
                     &suppression.matcher,
@@ -212,10 +217,10 @@ impl Enforcement {
         applied: AppliedChange,
         ended_rule: Option<EncodedRule>,
     ) -> Option<EventKind> {
-        if let Change::Merge { id, merged_into } = applied.change
-            && let Some(hold) = (context.detection.detector).handle_rule_merged(id, merged_into)
+        if let Change::Merge { merged_into, .. } = applied.change
+            && let Some(rule) = &applied.previous
         {
-            self.apply_hold(context.state, hold);
+            self.record_merge(context, rule, merged_into);
         }
         let end_rule = || {
             let rule = ended_rule?;

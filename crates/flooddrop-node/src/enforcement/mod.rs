@@ -2,6 +2,7 @@
 
 mod decision;
 mod log_changes;
+mod merged_rules;
 mod modes;
 mod releases;
 mod rule_set;
@@ -13,6 +14,7 @@ use flooddrop_core::{
 use flooddrop_detect::Attack;
 use flooddrop_log::{EncodedRule, LogState, Refusal, RuleTable};
 
+use self::merged_rules::MergedRules;
 use self::modes::RuleModes;
 use self::releases::Releases;
 pub(crate) use self::rule_set::{CombinedRules, DetectorRules};
@@ -44,6 +46,7 @@ pub(crate) struct Enforcement {
     level: EnforcementLevel,
     suppressions: SuppressionIndex,
     pulses: PulseHistory,
+    merged_rules: MergedRules,
     has_new_hold: bool,
     /// Whether one of `events` updates a rule that was an allowlist entry.
     replaces_allowlist_entry: bool,
@@ -70,6 +73,7 @@ impl Enforcement {
             level: EnforcementLevel::None,
             suppressions: SuppressionIndex::from_state(state),
             pulses: PulseHistory::default(),
+            merged_rules: MergedRules::default(),
             has_new_hold: false,
             replaces_allowlist_entry: false,
             events: Vec::new(),
@@ -246,6 +250,9 @@ impl Enforcement {
         let id = rule.decode_id();
         // An operator's rule is not decoded: detection waits while an import's 100,000 pass here.
         let is_held = if rule.decode_origin() == Origin::Automatic {
+            if !id.is_local() {
+                self.merged_rules.record_arrival(id);
+            }
             let now = context.clock.get_corrected_time();
             context
                 .detection
@@ -253,6 +260,7 @@ impl Enforcement {
                 .handle_rule_added(now, &rule.decode_enforced())
         } else {
             context.detection.detector.handle_rule_removed(id);
+            self.merged_rules.take_rules(id);
             false
         };
         self.has_new_hold |= self.modes.set_held(id, is_held) && is_held;
@@ -262,6 +270,7 @@ impl Enforcement {
 
     fn unregister_rule(&mut self, context: &mut EnforcementContext, id: RuleId) {
         context.detection.detector.handle_rule_removed(id);
+        self.merged_rules.take_rules(id);
         self.modes.remove_rule(id);
     }
 

@@ -52,7 +52,8 @@ impl Node {
                 {
                     self.update_revocations();
                 }
-                self.enforce(|enforcement, context| enforcement.apply_batch(context, changes));
+                let (enforcement, mut context, site_view) = self.split_enforcement();
+                enforcement.apply_batch(&mut context, site_view, changes);
             }
             ClientEvent::Snapshot {
                 record,

@@ -7,6 +7,7 @@ mod fleet_exchange;
 mod leader_failures;
 mod local_rules;
 mod log_clock;
+mod merged_rules;
 mod operator;
 mod operator_reports;
 mod overload;

@@ -1,9 +1,9 @@
 //! The path from a site's rule to the fleet, at 200 ms between sites.
 
-use flooddrop_log::{Operation, Proposal};
+use flooddrop_log::Operation;
 use flooddrop_node::EventKind;
-use flooddrop_simulator::traffic::{Flood, Vector, build_trusted_source, build_victim};
-use flooddrop_simulator::{Cut, Fault, FleetConfig, HostIndex, Simulation};
+use flooddrop_simulator::traffic::{Flood, Vector};
+use flooddrop_simulator::{Cut, Fault, FleetConfig, HostIndex};
 
 use crate::fixture::{SECOND, Script, start_custom_fleet, start_fleet};
 
@@ -165,59 +165,4 @@ fn site_whose_own_traffic_matches_a_foreign_rule_holds_it_in_observe_mode() {
     );
     assert!((6..12).all(|host| !fleet.get_status(host).held_rules.is_empty()));
     fleet.assert_promises();
-}
-
-#[test]
-fn servers_keep_dropping_while_they_check_the_rule_that_has_replaced_theirs() {
-    check_replacement_of_rule(0);
-}
-
-/// With about one seed in six, the other flood has three samples in the baseline: too few to show
-/// an onset. The site then holds the wider rule, into which the log has merged the narrow one.
-#[test]
-#[should_panic(expected = "the small flood passed")]
-fn known_bug_servers_keep_dropping_when_their_site_holds_the_rule_that_has_replaced_theirs() {
-    (1..50).for_each(check_replacement_of_rule);
-}
-
-fn check_replacement_of_rule(seed: u64) {
-    let mut fleet = start_custom_fleet(FleetConfig {
-        seed,
-        ..FleetConfig::default()
-    });
-    fleet.run_for(35 * SECOND);
-    let propose_rule = |fleet: &mut Simulation, conditions: &str| {
-        let matcher = format!(
-            "dst_addr={} protocol=udp src_port=123 {conditions}",
-            build_victim(0)
-        );
-        let proposal = Proposal {
-            ttl: 60 * SECOND,
-            ..Proposal::new(matcher.parse().unwrap())
-        };
-        fleet.submit_operation(0, Operation::Propose(proposal));
-    };
-    // Too small for the site to derive a rule of its own.
-    let pps_per_site = fleet.config().policy.threshold_pps / 50;
-    let build_flood = |source_index| Flood {
-        pps_per_site,
-        source_index,
-        ..Flood::new(0, Vector::Ntp, [1])
-    };
-    propose_rule(&mut fleet, &build_trusted_source(2).to_string());
-    fleet.run_for(SECOND);
-    let flood = fleet.start_flood(build_flood(Some(2)));
-    fleet.run_for(8 * SECOND);
-    // Its first samples look like a baseline when the wider rule arrives.
-    let other_flood = fleet.start_flood(build_flood(None));
-    fleet.run_for(SECOND);
-    propose_rule(&mut fleet, "");
-    assert_eq!(
-        fleet.run_until(2 * SECOND, |fleet| (6..12)
-            .any(|host| !fleet.drops_flood(host, flood))),
-        None,
-        "the small flood passed"
-    );
-    assert_eq!(fleet.list_automatic_ids(6, false).len(), 1);
-    assert!((6..12).all(|host| fleet.drops_flood(host, other_flood)));
 }

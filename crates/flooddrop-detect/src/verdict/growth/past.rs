@@ -17,6 +17,20 @@ impl CountedCandidate<'_> {
         self
     }
 
+    /// Returns the candidate without the newest segment in its baseline, if that has all matching
+    /// samples and more than chance explains. An onset there has no later segment to confirm it.
+    pub(crate) fn exclude_newest_onset(mut self) -> Self {
+        const NEWEST: usize = SEGMENT_COUNT - 1;
+        let matched = &self.counts.matched_baseline;
+        if matched.sum_segments(0..NEWEST) == 0
+            && self.site_baseline.sum_segments(0..NEWEST) > self.site_baseline.0[NEWEST].into()
+            && u64::from(matched.0[NEWEST]) > PARAMETERS.verdict.segment_tolerance_count
+        {
+            self.baseline_end = self.baseline_end.min(NEWEST);
+        }
+        self
+    }
+
     /// Returns whether the matching traffic began longer ago than a sudden flood takes to get a rule.
     pub(crate) fn has_early_onset(&self) -> bool {
         find_onset(&self.counts.matched_baseline, self.site_baseline).is_some_and(|onset| {

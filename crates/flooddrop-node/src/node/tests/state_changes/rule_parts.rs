@@ -1,6 +1,9 @@
 //! Rules that a suppression, an override or a change of the policy affects only in part.
 
+use flooddrop_core::{Origin, Rule};
+
 use super::*;
+use crate::local_rules::LocalRule;
 use crate::suppressions::SuppressionIndex;
 
 fn list_local_matches(node: &Node) -> BTreeSet<String> {
@@ -130,6 +133,45 @@ fn attack_has_only_suppressed_matches_if_it_has_no_other() {
                 conditions.has_only_suppressed_matches
             ],
             expected
+        );
+    }
+}
+
+#[test]
+fn part_of_a_narrower_rule_does_not_propose_the_part_that_covers_it() {
+    let (mut node, mut machine) = (create_node(0), create_machine(1));
+    let suppression = Operation::Suppress(RuleId::Local(1), build_match(5, 128));
+    submit_operation(&mut machine, &suppression);
+    apply_snapshot(&mut node, machine.state());
+    decide_rules(&mut node, 1, [build_match(0, 120)]);
+    decide_rules(&mut node, 2, [build_match(4, 127)]);
+    let rules = node.enforcement.local_rules.iter();
+    assert_eq!(
+        rules.map(|entry| entry.is_proposed).collect::<Vec<_>>(),
+        [false; 2]
+    );
+}
+
+#[test]
+fn copy_of_a_merged_rule_is_not_fetched_after_the_withdrawal_of_its_successor() {
+    for is_withdrawn in [false, true] {
+        let (mut nodes, mut machine) = ([0, 1].map(create_node), create_machine(1));
+        if is_withdrawn {
+            submit_operation(&mut machine, &Operation::Withdraw(RuleId::Global(1)));
+            submit_operation(&mut machine, &Operation::ClearSuppression(None));
+            apply_snapshot(&mut nodes[0], machine.state());
+        }
+        let matcher = format!("{} protocol=udp", build_match(9999, 128))
+            .parse()
+            .unwrap();
+        let mut rule = Rule::new(RuleId::Local(0), Origin::Automatic, Action::Drop, matcher);
+        rule.author.reason = Some("copy of merged rule g0".into());
+        let (now, ttl) = (nodes[1].clock.now, Duration::from_secs(10));
+        (nodes[1].enforcement.local_rules).insert_rule(LocalRule::new(rule, 1, ttl, now + ttl));
+        repair_node(&mut nodes, 0, 1, || true);
+        assert_eq!(
+            nodes[0].enforcement.local_rules.len(),
+            usize::from(!is_withdrawn)
         );
     }
 }
