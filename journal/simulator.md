@@ -136,3 +136,17 @@ Seeds 10,000,000 to 10,057,999 were run once, in a debug build on a 32-core VM. 
 | --- | --- |
 | A flood passes for over 3 s | 10001057, 10044688 |
 | A rule is published for a destination that had no flood | 10002640, 10031057, 10039789, 10048346, 10049492, 10057534 |
+
+## Unseen seeds, with hubs and early rounds
+
+A seed now costs 0.23 core-seconds in a release build, on a busy 32-core VM. Three of the 19,000 from 7,000,000,000 failed.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 7,000,005,463 (P2) | Two nested rules were split around one suppression. The narrower one's part renewed the wider one's, which was then published for an address with no flood | A part defers the proposal of every rule that covers it, not only of an equal one |
+| 7,000,008,575 and 7,000,011,505 (P3; the first was traced) | A site heard the replicas for 8 s, and was not heard. Their reports kept its idle connections open, and a replica gets no subscription until it answers a probe. After the partition the probes waited 5.4 s for TCP's backoff | A connection without a subscription is replaced once a probe is 4 s old, unless over 16 KiB are queued ahead of it |
+
+My first two scripts of the second failure passed without the fix: a site that streams from the leader has a subscription there, and such a connection was already replaced. It takes a site whose hubs are gone too.
+
+A test of withdrawals failed in 4 of 100 seeds through its own oracle. A flood counts as dropped if at most 7 of 40 probes pass. The withdrawn rule had 31% of a SYN flood, and the other rules rightly stayed,
+so the flood still counted as dropped with a probability of 4%. The test now requires that no filter has a rule that overlaps the withdrawn match.

@@ -1,13 +1,13 @@
 //! Withdrawal, observe mode, overrides and what a site reports.
 
-use flooddrop_core::{Author, Mode, PrefixOverride, SiteId, SiteOverride};
+use flooddrop_core::{Action, Author, Mode, PrefixOverride, SiteId, SiteOverride};
 use flooddrop_detect::AttackEventKind;
 use flooddrop_log::{Operation, RefusalKind};
 use flooddrop_node::{OverrideError, OverrideScope, OverrideTarget, TrafficRates};
 use flooddrop_simulator::traffic::{Flood, Vector, build_victim};
-use flooddrop_simulator::{Fault, Simulation};
+use flooddrop_simulator::{Fault, FleetConfig, Simulation};
 
-use crate::fixture::{SECOND, Script, start_fleet};
+use crate::fixture::{SECOND, Script, start_custom_fleet, start_fleet};
 
 fn list_dropping_hosts(fleet: &Simulation, flood: usize) -> Vec<u16> {
     fleet
@@ -33,11 +33,25 @@ fn find_widest_syn_rule(fleet: &Simulation, is_local: bool) -> flooddrop_core::R
 
 #[test]
 fn withdrawal_by_global_or_local_id_ends_all_copies_until_the_suppression_is_cleared() {
-    for is_local in [false, true] {
-        let mut fleet = start_fleet();
+    for (seed, is_local) in [(0, false), (0, true), (19, false)] {
+        let mut fleet = start_custom_fleet(FleetConfig {
+            seed,
+            ..FleetConfig::default()
+        });
         let flood = fleet.start_flood(Flood::new(0, Vector::Syn, [0, 1]));
         fleet.run_for(4 * SECOND);
         let id = find_widest_syn_rule(&fleet, is_local);
+        let matcher = fleet.find_filter(0).unwrap().rules[&id].0.matcher.clone();
+        // The flood's other rules stay, and can drop so many probes that it counts as dropped.
+        let list_enforcing_hosts = |fleet: &Simulation| {
+            let has_overlapping_rule = |host: &u16| {
+                let mut rules = fleet.find_filter(*host).unwrap().rules.values();
+                rules.any(|(rule, _)| {
+                    rule.action != Action::Allow && rule.matcher.overlaps(&matcher)
+                })
+            };
+            (0..18).filter(has_overlapping_rule).collect::<Vec<_>>()
+        };
         let outcome = fleet.execute_operation(0, Operation::Withdraw(id)).unwrap();
         assert_eq!(outcome.rule.unwrap().0, id);
         assert!(!fleet.enforces_rule(0, id));
@@ -50,14 +64,16 @@ fn withdrawal_by_global_or_local_id_ends_all_copies_until_the_suppression_is_cle
         );
         fleet.run_for(SECOND);
         assert_eq!(
-            fleet.run_until(4 * SECOND, |fleet| !list_dropping_hosts(fleet, flood)
-                .is_empty()),
+            fleet.run_until(4 * SECOND, |fleet| !list_enforcing_hosts(fleet).is_empty()),
             None
         );
         fleet
             .execute_operation(0, Operation::ClearSuppression(None))
             .unwrap();
-        fleet.wait_until_dropped(0..18, flood, 4 * SECOND);
+        let is_restored = |fleet: &Simulation| {
+            list_enforcing_hosts(fleet).len() == 18 && list_dropping_hosts(fleet, flood).len() == 18
+        };
+        assert!(fleet.run_until(4 * SECOND, is_restored).is_some());
         fleet.assert_promises();
     }
 }
