@@ -77,16 +77,17 @@ impl AttackEntry {
         // The samples of a challenge that only counts look like any others that pass.
         let is_challenge_observed =
             measurement.dropped_pps == 0 && attack.matches.iter().any(is_challenge);
+        let latest = measurement.latest_excess;
         let passed_pps = [
-            measurement.leaked_pps,
-            measurement.observed_pps,
-            measurement.covered_pps,
-            suppressed_pps,
+            latest.passed_pps,
+            latest.observed_pps,
+            latest.covered_pps,
+            (latest.suppressed_passed_pps).saturating_sub(self.min_suppressed_pps),
         ];
-        let matched_pps = (measurement.observed_pps)
-            .saturating_add(measurement.leaked_pps * u64::from(is_challenge_observed));
+        let matched_pps = (latest.observed_pps)
+            .saturating_add(latest.passed_pps * u64::from(is_challenge_observed));
         for (total, pps) in [
-            (&mut attack.dropped_packets, measurement.dropped_pps),
+            (&mut attack.dropped_packets, latest.dropped_pps),
             (
                 &mut attack.passed_packets,
                 passed_pps.into_iter().fold(0, u64::saturating_add),
@@ -465,9 +466,8 @@ mod tests {
                 unmatched_load_percent: 350,
                 dropped_pps: 0,
                 passed_pps: 700_000 + baseline_pps,
-                leaked_pps: 700_000,
                 observed_pps: 0,
-                covered_pps: 0,
+                latest_excess: crate::query::LatestRates::default(),
                 suppressed_pps: 0,
                 evidence: Evidence {
                     victim: Some(victim),

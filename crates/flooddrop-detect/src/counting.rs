@@ -63,6 +63,42 @@ pub(crate) fn group_samples<'a>(
     groups
 }
 
+/// Returns a tally with only the rate of each outcome among the `samples` of `interval`.
+fn sum_outcomes(samples: &[&RecentSample], excluded: &PrefixSet, interval: Duration) -> ProbeTally {
+    let [
+        mut passed,
+        mut limited,
+        mut covered,
+        mut observed,
+        mut dropped,
+    ] = [Volume::default(); 5];
+    let mut suppressed = [Volume::default(); 2];
+    for sample in (samples.iter()).filter(|it| !excluded.contains_destination(&it.header)) {
+        *match sample.outcome {
+            SampleOutcome::Passed | SampleOutcome::Challenged => &mut passed,
+            SampleOutcome::Limited => &mut limited,
+            SampleOutcome::Covered => &mut covered,
+            SampleOutcome::Observed => &mut observed,
+            SampleOutcome::Dropped => &mut dropped,
+            SampleOutcome::Suppressed { is_dropped } => &mut suppressed[usize::from(is_dropped)],
+        } += sample.get_volume();
+    }
+    let [passed, limited, covered, observed, dropped] =
+        [passed, limited, covered, observed, dropped].map(|total| total.to_rate(interval));
+    let [suppressed_passed_pps, suppressed_dropped_pps] =
+        suppressed.map(|total| total.to_rate(interval).packets);
+    ProbeTally {
+        passed,
+        observed,
+        covered,
+        dropped,
+        limited,
+        suppressed_passed_pps,
+        suppressed_dropped_pps,
+        ..ProbeTally::default()
+    }
+}
+
 impl Counter<'_> {
     pub(crate) fn answer_query(
         &self,
@@ -240,6 +276,13 @@ impl Counter<'_> {
             let is_nested = |other: &Prefix| *other != probe.victim && probe.victim.covers(other);
             let nested = victims.iter().copied().filter(is_nested).collect();
             let mut counts = self.count_probe(probe, &samples, &nested, interval, query.span_ms);
+            if window_ms > PROBE_WINDOWS_MS[0] {
+                let window = Duration::from_millis(PROBE_WINDOWS_MS[0]);
+                let latest = &samples[samples.partition_point(|it| self.now - it.time >= window)..];
+                let interval = self.recent.get_interval(self.now, PROBE_WINDOWS_MS[0]);
+                let latest_counts = sum_outcomes(latest, &nested, interval);
+                counts.latest_rates = Some(latest_counts.get_latest_rates());
+            }
             counts.busiest_server.total_pps = server.to_rate(interval).packets;
             tally.probes.push(counts);
         }
@@ -254,40 +297,19 @@ impl Counter<'_> {
         span_ms: u64,
     ) -> ProbeTally {
         let sum_normal = |prefix: &Prefix| self.measure_normal_rate(Some(*prefix), span_ms);
-        let [
-            mut passed,
-            mut limited,
-            mut covered,
-            mut observed,
-            mut dropped,
-        ] = [Volume::default(); 5];
-        let mut suppressed = [Volume::default(); 2];
+        let rates = sum_outcomes(samples, excluded, interval);
         let classes = probe.heavy_classes.as_deref().unwrap_or_default();
         let mut class_totals = vec![Volume::default(); classes.len()];
-        for sample in samples {
-            let (header, volume) = (&sample.header, sample.get_volume());
-            if excluded.contains_destination(header) {
-                continue;
-            }
-            *match sample.outcome {
-                SampleOutcome::Passed | SampleOutcome::Challenged => &mut passed,
-                SampleOutcome::Limited => &mut limited,
-                SampleOutcome::Covered => &mut covered,
-                SampleOutcome::Observed => &mut observed,
-                SampleOutcome::Dropped => &mut dropped,
-                SampleOutcome::Suppressed { is_dropped } => {
-                    suppressed[usize::from(is_dropped)] += volume;
-                    continue;
-                }
-            } += volume;
-            if !sample.outcome.has_drop_rule()
+        for sample in samples.iter().filter(|_| !classes.is_empty()) {
+            let header = &sample.header;
+            if !excluded.contains_destination(header)
+                && !matches!(sample.outcome, SampleOutcome::Suppressed { .. })
+                && !sample.outcome.has_drop_rule()
                 && let Some(index) = classes.iter().position(|class| class.matches(header))
             {
-                class_totals[index] += volume;
+                class_totals[index] += sample.get_volume();
             }
         }
-        let [passed, limited, covered, observed, dropped] =
-            [passed, limited, covered, observed, dropped].map(|total| total.to_rate(interval));
         let class_rates = class_totals
             .iter()
             .map(|total| total.to_rate(interval).packets);
@@ -298,16 +320,7 @@ impl Counter<'_> {
             let matched = entries.filter(|entry| class.matches(&entry.header));
             self.sum_normal_samples(matched, span_ms).packets
         };
-        let [suppressed_passed_pps, suppressed_dropped_pps] =
-            suppressed.map(|total| total.to_rate(interval).packets);
         ProbeTally {
-            suppressed_passed_pps,
-            suppressed_dropped_pps,
-            passed,
-            observed,
-            covered,
-            dropped,
-            limited,
             normal,
             max_server_normal_pps: normal.packets,
             max_class_normal_rates: classes.iter().map(measure_normal_pps).collect(),
@@ -317,9 +330,10 @@ impl Counter<'_> {
             }),
             busiest_server: ServerLoad {
                 total_pps: 0,
-                victim_pps: passed.packets + limited.packets,
+                victim_pps: rates.passed.packets + rates.limited.packets,
                 class_rates: class_rates.collect(),
             },
+            ..rates
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::overload::list_limits;
 use crate::parameters::PARAMETERS;
 use crate::pool::HeaderPool;
 use crate::prefix_set::{PrefixSet, get_host_prefix, join_prefixes};
-use crate::query::{Probe, ProbeTally};
+use crate::query::{LatestRates, Probe, ProbeTally};
 use crate::recent::SampleOutcome;
 use crate::thresholds::Thresholds;
 use crate::volume::{PPM, Volume};
@@ -159,6 +159,17 @@ fn subtract_normal_rate(rate: Volume, normal: Volume) -> Volume {
     }
 }
 
+/// Subtracts `normal` from the passing rates of `latest`. The excess counts if `leaked` shows one.
+fn subtract_from_latest(latest: LatestRates, normal: Volume, leaked: Volume) -> LatestRates {
+    let excess_pps = latest.passed_pps.saturating_sub(normal.packets);
+    LatestRates {
+        passed_pps: if leaked.packets > 0 { excess_pps } else { 0 },
+        suppressed_passed_pps: (latest.suppressed_passed_pps)
+            .saturating_sub(normal.packets.saturating_sub(latest.passed_pps)),
+        ..latest
+    }
+}
+
 /// What the site measured at one destination.
 #[derive(Debug)]
 pub(crate) struct Measurement {
@@ -170,11 +181,10 @@ pub(crate) struct Measurement {
     pub(crate) unmatched_load_percent: u64,
     pub(crate) dropped_pps: u64,
     pub(crate) passed_pps: u64,
-    /// The passing excess that no drop rule matches, and that which one matches.
-    pub(crate) leaked_pps: u64,
+    /// The passing rate that a drop rule matches.
     pub(crate) observed_pps: u64,
-    /// What passed just before its rule.
-    pub(crate) covered_pps: u64,
+    /// The rates for an attack's totals. They have only the excess of what passes.
+    pub(crate) latest_excess: LatestRates,
     /// What a suppression lets pass, as far as that takes the victim above its normal rate.
     pub(crate) suppressed_pps: u64,
     pub(crate) evidence: Evidence,
@@ -272,19 +282,14 @@ pub(crate) fn measure_victim(
         excess,
         load_percent: get_load_percent(excess),
         unmatched_load_percent: get_load_percent(unmatched),
-        dropped_pps: counts
-            .dropped
-            .packets
-            .saturating_add(counts.limited.packets)
-            .saturating_add(counts.suppressed_dropped_pps),
+        dropped_pps: counts.get_dropped_pps(),
         passed_pps: counts
             .passed
             .packets
             .saturating_add(counts.observed.packets)
             .saturating_add(counts.suppressed_passed_pps),
-        leaked_pps: leaked.packets,
         observed_pps: counts.observed.packets,
-        covered_pps: counts.covered.packets,
+        latest_excess: subtract_from_latest(counts.get_latest_rates(), normal, leaked),
         suppressed_pps: (counts.suppressed_passed_pps)
             .saturating_sub(normal.packets.saturating_sub(counts.passed.packets)),
         evidence,

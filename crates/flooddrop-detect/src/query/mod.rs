@@ -161,6 +161,33 @@ pub(crate) struct ServerLoad {
     pub(crate) class_rates: Vec<u64>,
 }
 
+/// Rates in the shortest probe window. An attack's totals integrate these: only a window of constant
+/// length has every sample equally long.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::struct_field_names, reason = "the suffix is the unit")]
+pub(crate) struct LatestRates {
+    /// Everything that is dropped.
+    pub(crate) dropped_pps: u64,
+    /// Like the fields of [`ProbeTally`].
+    pub(crate) passed_pps: u64,
+    pub(crate) observed_pps: u64,
+    pub(crate) covered_pps: u64,
+    pub(crate) suppressed_passed_pps: u64,
+}
+
+impl LatestRates {
+    const fn add_rates(self, other: Self) -> Self {
+        Self {
+            dropped_pps: self.dropped_pps.saturating_add(other.dropped_pps),
+            passed_pps: self.passed_pps.saturating_add(other.passed_pps),
+            observed_pps: self.observed_pps.saturating_add(other.observed_pps),
+            covered_pps: self.covered_pps.saturating_add(other.covered_pps),
+            suppressed_passed_pps: (self.suppressed_passed_pps)
+                .saturating_add(other.suppressed_passed_pps),
+        }
+    }
+}
+
 /// The counts for one probe. They leave out the victims of other attacks inside its prefix.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ProbeTally {
@@ -186,6 +213,25 @@ pub(crate) struct ProbeTally {
     /// The highest rate that the destination has in any server's shared history.
     pub(crate) shared_normal: Volume,
     pub(crate) busiest_server: ServerLoad,
+    /// `None` if every server has counted in the shortest window.
+    pub(crate) latest_rates: Option<LatestRates>,
+}
+
+impl ProbeTally {
+    pub(crate) const fn get_dropped_pps(&self) -> u64 {
+        (self.dropped.packets.saturating_add(self.limited.packets))
+            .saturating_add(self.suppressed_dropped_pps)
+    }
+
+    pub(crate) fn get_latest_rates(&self) -> LatestRates {
+        self.latest_rates.unwrap_or(LatestRates {
+            dropped_pps: self.get_dropped_pps(),
+            passed_pps: self.passed.packets,
+            observed_pps: self.observed.packets,
+            covered_pps: self.covered.packets,
+            suppressed_passed_pps: self.suppressed_passed_pps,
+        })
+    }
 }
 
 /// The answer to a query, from one server or summed over several.
@@ -249,6 +295,8 @@ impl Tally {
             own.past = own.past.max(other.past);
         });
         merge_items(&mut self.probes, &other.probes, |own, other| {
+            own.latest_rates = (own.latest_rates.or(other.latest_rates))
+                .map(|_| own.get_latest_rates().add_rates(other.get_latest_rates()));
             own.passed += other.passed;
             own.observed += other.observed;
             own.covered += other.covered;

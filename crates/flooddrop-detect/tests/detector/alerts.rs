@@ -130,32 +130,35 @@ fn flood_and_crowd_at_neighbors_are_two_attacks() {
     );
 }
 
-/// Returns an attack's dropped packets in percent of its 3 s of 4 Mpps, at a server with `normal_pps`.
-fn measure_dropped_percent(normal_pps: f64) -> u64 {
+/// Returns an attack's packets in percent of its 3 s of `flow` at 4 Mpps, at a server with
+/// `normal_pps`: the dropped ones, and those that passed.
+fn measure_total_percents(normal_pps: f64, flow: &str) -> [u64; 2] {
     let mut site = TestSite::new(1);
     site.add_flow(normal_pps, WEB);
-    site.run_for(5000);
-    site.add_flow(4e6, SYN_FLOOD);
+    site.run_for(30_000);
+    site.add_flow(4e6, flow);
     site.run_for(3000);
     site.flows.pop();
     site.run_for(15_000);
     let events = site.list_attack_events();
-    events.last().unwrap().attack.dropped_packets / 120_000
-}
-
-#[test]
-fn attack_at_a_busy_server_counts_each_packet_once() {
-    let percent = measure_dropped_percent(1e6);
-    assert!((90..=103).contains(&percent), "{percent}%");
+    let attack = &events.last().unwrap().attack;
+    [attack.dropped_packets, attack.passed_packets].map(|count| count / 120_000)
 }
 
 /// After the flood, a server with under 128 samples per second falls back to a longer probe window,
 /// which has the flood's last seconds again.
 #[test]
-#[should_panic(expected = "counted twice")]
-fn known_bug_attack_at_a_quiet_server_counts_its_last_packets_twice() {
-    let percent = measure_dropped_percent(50e3);
-    assert!(percent <= 103, "{percent}%: packets were counted twice");
+fn attack_counts_each_packet_once_at_busy_and_quiet_servers() {
+    let crowd = override_fields(WEB, "dst_addr = '198.19.0.7'; dst_port = 8443");
+    for normal_pps in [1e6, 50e3, 10e3] {
+        let [dropped, _] = measure_total_percents(normal_pps, SYN_FLOOD);
+        // An alert counts only from its first measurement on.
+        let [_, passed] = measure_total_percents(normal_pps, &crowd);
+        assert!(
+            (90..=103).contains(&dropped) && (80..=103).contains(&passed),
+            "{dropped}% dropped and {passed}% passed, at {normal_pps} pps"
+        );
+    }
 }
 
 #[test]
