@@ -27,7 +27,8 @@ Rules of the feed do not expire meanwhile, since the job may renew them. The exp
 
 The order is: extend the allowlist, extend the drops, reduce the drops, reduce the allowlist. A rule that moves between sites first covers both.
 That order needs room for two generations. So a Bloom filter of the new prefixes finds the old rules that overlap no new one, and those end early as far as `rule_limit` needs.
-A feed at its limit whose old and new rules all overlap exceeds the limit until its last step.
+If the rest overlap, no order helps in general: a thousand rules by source and a thousand by port can each overlap all of the others. Our first version exceeded the limit until its last step, and the kernel filter could then omit rules.
+Now no step ends above the limit, so the rest of such a list is one batch, as in 0.3.0. Recording for each old rule the last new one that overlaps it would shorten that batch for sorted lists only.
 
 Reserved IDs are below those of concurrent writes. Each such insertion moved every greater slot of the rule table, so it now reserves a run of slots.
 

@@ -263,7 +263,7 @@ fn adjust_count<K: Ord + Clone>(counts: &mut BTreeMap<K, usize>, key: &K, differ
 pub(super) struct RuleCounts {
     allowlist: usize,
     /// The operator's drop and rate-limit rules.
-    operator: usize,
+    pub(super) operator: usize,
     automatic: usize,
     automatic_by_site: BTreeMap<SiteId, usize>,
     automatic_by_destination: BTreeMap<Prefix, usize>,

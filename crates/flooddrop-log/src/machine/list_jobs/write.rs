@@ -13,21 +13,28 @@ use crate::{Effect, Outcome, RuleSpec};
 
 impl StateMachine {
     /// Writes about `max_change_count` changes. Returns the outcome if none are left.
+    ///
+    /// No step ends above `rule_limit`. If only old rules that overlap new ones can make room, it
+    /// writes every new rule and ends enough old ones, however long its batch becomes.
     pub(super) fn write_list(
         &mut self,
         job: &mut ListJob,
         max_change_count: usize,
     ) -> Option<Outcome> {
+        // A lowered limit may be exceeded already.
+        let max_rule_count = self.counts.operator + self.count_free_operator_rules();
         let mut change_count = 0;
         while let Some(phase) = self.select_phase(&job.plan) {
-            if change_count >= max_change_count {
+            let excess_count = self.counts.operator.saturating_sub(max_rule_count);
+            if change_count >= max_change_count && excess_count == 0 {
                 return None;
             }
             let work = job.plan.phases.get_mut(&phase)?;
             if let Some(chunk) = work.chunks.pop_front() {
                 change_count += self.write_chunk(job, &chunk);
             } else if work.ended_numbers.find_first().is_some() {
-                change_count += self.end_rules(job, phase, max_change_count - change_count);
+                let max_count = max_change_count.saturating_sub(change_count);
+                change_count += self.end_rules(job, phase, max_count.max(excess_count));
             } else {
                 job.plan.phases.remove(&phase);
             }

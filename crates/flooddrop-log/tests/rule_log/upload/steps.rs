@@ -137,10 +137,9 @@ fn a_feed_at_the_rule_limit_is_replaced_within_that_limit() {
     );
 }
 
-/// The kernel filter holds 1,310,720 rules, so it omits some if such a feed has over half as many.
+/// The kernel filter holds 1,310,720 rules, so it could not hold both generations of a large feed.
 #[test]
-#[should_panic(expected = "exceed rule_limit")]
-fn known_bug_a_feed_that_overlaps_its_successor_is_replaced_within_the_rule_limit() {
+fn a_feed_that_overlaps_its_successor_is_replaced_within_the_rule_limit() {
     let mut log = start_log(10_000);
     log.execute_operation(&build_feed(0..9000, 1000)).unwrap();
     let build_spec = |index| RuleSpec::new(Action::Challenge, build_host_match(index));
