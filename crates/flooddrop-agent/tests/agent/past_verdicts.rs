@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flooddrop_net::Network;
 use flooddrop_net::host::read_system_unix_ms;
 use serde_json::{Value, json};
 
@@ -158,4 +159,25 @@ fn source_that_an_ended_automatic_rule_dropped_is_found_from_another_site() {
         [&answer["verdict"], &answer["rule"]],
         [&json!("drop"), &Value::Null]
     );
+}
+
+#[test]
+fn error_for_a_site_that_does_not_know_the_query_names_its_release() {
+    let mut fleet = TestFleet::start_sites(&[1, 1]);
+    fleet.stop_agent(1);
+    let node = fleet.configs[1].node.clone();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // Like a server of release 0.3.0, it closes the connection after a query that it cannot decode.
+    let network = Network::new(&node, &node.load_credentials().unwrap()).unwrap();
+    let mut listener = runtime.block_on(async { network.listen(node.peer_address).unwrap() });
+    runtime.spawn(async move {
+        loop {
+            let mut connection = listener.accept().await;
+            tokio::spawn(async move { connection.receiver.receive().await });
+        }
+    });
+    let body = json!({"packet": build_packet(), "site": "site1"});
+    let reply = (fleet.create_client(0)).send_request("POST", "/v1/explain", &body);
+    let error = reply.expect_status(503).to_string();
+    assert!(error.contains("release 0.3.0"), "{error}");
 }

@@ -17,7 +17,7 @@ use super::merge::merge_updates;
 use super::{GrantIssuer, Inspector, UpdateSender, build_failure_update, spawn_producer};
 use crate::query::{
     Failure, Grant, HEDGE_DELAY, InspectionRequest, Job, MAX_ATTEMPTS, MIN_DURATION, NamedServer,
-    PeerQuery, Task, Update, decode_frame, encode_query,
+    PeerQuery, Task, UNKNOWN_QUERY_CAUSE, Update, decode_frame, encode_query,
 };
 
 /// For a live server of this site, and for a site that is asked alone.
@@ -162,10 +162,7 @@ impl PeerRequest {
             match exchange.await {
                 Ok(update) => return Ok((connection, update)),
                 Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-                Err(_) => {
-                    let cause = "it closed the connection, as a server of release 0.3.0 does";
-                    refusal = Some(io::Error::other(cause));
-                }
+                Err(_) => refusal = Some(io::Error::other(UNKNOWN_QUERY_CAUSE)),
             }
         }
     }

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::protocol::{PeerQuery, decode_frame, encode_query};
+use super::protocol::{PeerQuery, UNKNOWN_QUERY_CAUSE, decode_frame, encode_query};
 
 /// A new connection needs three round trips for its first answer, so this allows 800 ms each.
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -43,7 +43,15 @@ impl QueryClient {
         query: &PeerQuery,
         query_timeout: Duration,
     ) -> io::Result<T> {
-        decode_frame(&timeout(query_timeout, self.send_query(&encode_query(query))).await??)
+        match timeout(query_timeout, self.send_query(&encode_query(query))).await? {
+            Err(error)
+                if error.kind() == io::ErrorKind::UnexpectedEof && query.needs_upgraded_peer() =>
+            {
+                let message = format!("{UNKNOWN_QUERY_CAUSE}; this request needs an upgraded one");
+                Err(io::Error::other(message))
+            }
+            answer => decode_frame(&answer?),
+        }
     }
 
     /// Sends `frame` and returns the first answer.

@@ -21,7 +21,7 @@ pub(crate) use self::inspection::{
 };
 pub(crate) use self::protocol::{
     AttackAnswer, FORMAT_VERSION, HistoryAnswer, MAX_REPORTED_RULES, MIN_FORMAT_VERSION, PeerQuery,
-    ReplicaReport, ServerReport, SiteStatusReport, decode_frame, decode_query, encode_frame,
-    encode_query,
+    ReplicaReport, ServerReport, SiteStatusReport, UNKNOWN_QUERY_CAUSE, decode_frame, decode_query,
+    encode_frame, encode_query,
 };
 pub(crate) use self::report::{AttackSummary, PROFILE_LENGTH, ReportPart, ReportTask, RuleTotals};

@@ -67,7 +67,22 @@ pub(crate) enum PeerQuery {
     SyncIncidents(IncidentRequest),
 }
 
+/// Why a peer may have ended a query that release 0.3.0 lacks.
+pub(crate) const UNKNOWN_QUERY_CAUSE: &str =
+    "it closed the connection, as a server of release 0.3.0 does";
+
 impl PeerQuery {
+    /// Returns whether a peer of release 0.3.0 closes the connection in place of an answer.
+    pub(crate) const fn needs_upgraded_peer(&self) -> bool {
+        matches!(
+            self,
+            Self::ConfinedAttacks(..)
+                | Self::ConfinedHistory(..)
+                | Self::Upstream
+                | Self::PastRules(..)
+        )
+    }
+
     pub(crate) fn build_attack_search(search: AttackSearch, confinement: &Confinement) -> Self {
         if confinement.is_confined() {
             Self::ConfinedAttacks(search, confinement.clone())
