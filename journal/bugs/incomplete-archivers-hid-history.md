@@ -13,7 +13,8 @@ Release 0.3.0 found the entries on every such server.
 - An answer has omissions if its server's history starts after the asking server's first omission.
 - A search compares all archivers. After two complete answers it waits only 500 ms for the others.
 
-**Limits.** An archiver does not know of a shorter gap, such as the second before a crash. If the first pages are equal, a later page may cross that gap, which a `snapshot` entry marks.
-The history omits renewals, so a restart after 10,000 renewals and no other change counts as an omission.
+- Each revision that had no event, or whose entry could not be written, is stored as a gap. The history omits renewals, so an orderly stop stores its last revision.
 
-**Tests.** `archiver_with_an_empty_disk_neither_hides_another_nor_claims_completeness` and `archiver_that_was_down_during_heavy_churn_passes_searches_on`, in `flooddrop-agent`.
+**Limits.** After a crash, the last renewals count as a gap, although nothing is missing. A gap is not forgotten when its time has left the history.
+
+**Tests.** `server_that_has_missed_one_change_does_not_claim_completeness`, `archiver_with_an_empty_disk_neither_hides_another_nor_claims_completeness` and `archiver_that_was_down_during_heavy_churn_passes_searches_on`, in `flooddrop-agent`.

@@ -133,6 +133,41 @@ fn archiver_that_was_down_during_heavy_churn_passes_searches_on() {
 }
 
 #[test]
+fn server_that_has_missed_one_change_does_not_claim_completeness() {
+    let mut fleet = TestFleet::start_sites(&[2]);
+    let add_rule = |fleet: &TestFleet, address: &str| {
+        (fleet.create_client(0))
+            .send_request("POST", "/v1/rules", &build_drop_rule(address))
+            .expect_status(201);
+        address.parse::<Ipv4Addr>().unwrap()
+    };
+    let wait_for_rule = |fleet: &TestFleet, index, address: Ipv4Addr| {
+        wait_until("the server has the rule", || {
+            (fleet.create_client(index)).drops_destination(&address.to_string())
+        });
+    };
+    let recorded = add_rule(&fleet, "198.18.0.1");
+    wait_for_rule(&fleet, 1, recorded);
+    fleet.stop_agent(1);
+    let missed = add_rule(&fleet, "198.18.0.2");
+    wait_for_rule(&fleet, 0, missed);
+    // A restarted agent has no batches to replay, so the other one gets a snapshot.
+    restart_and_join(&mut fleet, 0);
+    fleet.stop_replica();
+    restart_and_join(&mut fleet, 1);
+    wait_for_rule(&fleet, 1, missed);
+    wait_until("the other server answers", || {
+        search_address(&fleet, 1, missed) == (1, json!(false))
+    });
+    fleet.stop_agent(0);
+    assert_eq!(search_address(&fleet, 1, missed), (0, json!(true)));
+    fleet.restart_agent(1);
+    wait_until("the gap outlasts a restart", || {
+        search_address(&fleet, 1, missed) == (0, json!(true))
+    });
+}
+
+#[test]
 fn every_server_finds_the_changes_that_only_archivers_record() {
     let mut fleet = TestFleet::start_sites(&[SERVER_COUNT]);
     let client = fleet.create_client(0);

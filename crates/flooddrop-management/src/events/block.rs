@@ -190,12 +190,44 @@ impl CompressedChanges {
     }
 }
 
+/// Events between which no revision of the log is missing.
+pub(crate) struct RevisionRun {
+    /// The revision before the first event, and that event's Unix time.
+    pub(crate) base_revision: Revision,
+    pub(crate) start_unix_ms: u64,
+    /// The Unix time and the revision of the last event.
+    pub(crate) end: (u64, Revision),
+}
+
+fn list_revision_runs(events: &[Event]) -> Vec<RevisionRun> {
+    let mut runs = Vec::<RevisionRun>::new();
+    for event in events {
+        let Some(revision) = event.revision else {
+            continue;
+        };
+        // A snapshot has the state of its revision, but not its change.
+        let is_change = !matches!(event.kind, EventKind::Snapshot { .. });
+        let base_revision = Revision(revision.0.saturating_sub(is_change.into()));
+        let end = (event.time_unix_ms, revision);
+        match runs.last_mut() {
+            Some(run) if base_revision <= run.end.1 => run.end = end,
+            _ => runs.push(RevisionRun {
+                base_revision,
+                start_unix_ms: event.time_unix_ms,
+                end,
+            }),
+        }
+    }
+    runs
+}
+
 /// Its parts are the history's categories.
 pub(crate) struct EventBlock {
     pub(crate) first_sequence: u64,
     pub(crate) last_sequence: u64,
     /// The earliest and the latest time of an event.
     pub(crate) times_unix_ms: RangeInclusive<u64>,
+    pub(crate) revision_runs: Vec<RevisionRun>,
     pub(super) weight: usize,
     /// The changes of operators' rules, and every withdrawal.
     pub(crate) operator_changes: Option<BlockPart>,
@@ -212,6 +244,7 @@ impl EventBlock {
         let (first_sequence, last_sequence) = (events.first()?.sequence, events.last()?.sequence);
         let times = events.iter().map(|event| event.time_unix_ms);
         let times_unix_ms = times.clone().min()?..=times.max()?;
+        let revision_runs = list_revision_runs(&events);
         let weight = events.iter().map(Event::get_weight).sum();
         let [mut operator, mut automatic, mut renewals] = <[ChangeEncoder; 3]>::default();
         let mut other_events = Vec::new();
@@ -243,6 +276,7 @@ impl EventBlock {
             first_sequence,
             last_sequence,
             times_unix_ms,
+            revision_runs,
             weight,
             operator_changes: operator.compress_records(),
             automatic_changes: automatic.compress_records(),

@@ -17,7 +17,7 @@ const MAX_ARCHIVER_COUNT: usize = 8;
 /// The next few in rank have stood in for archivers that were down.
 const MAX_ASKED_COUNT: usize = 12;
 pub(super) const CONCURRENT_SEARCH_COUNT: usize = 3;
-/// An archiver that crashed may lack a few changes without knowing it, so all are compared. After
+/// An archiver may lag, or its size limit may have removed changes, so all are compared. After
 /// this many answers without omissions, the remaining ones get only [`LATE_ANSWER_TIMEOUT`].
 const MIN_COMPARED_ANSWER_COUNT: usize = 2;
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);

@@ -2,6 +2,7 @@
 
 mod archivers;
 mod entry;
+mod gaps;
 mod note;
 mod omissions;
 mod past_rules;
@@ -142,9 +143,14 @@ impl HistoryService {
         run_blocking(write).await;
     }
 
-    /// Blocks until every event so far is written.
+    /// Blocks until every event so far is written, with the position of the last for the next process.
     pub(crate) fn write_new_events(&self) {
-        drop(self.lock_current_store());
+        let mut store = self.lock_current_store();
+        if let Some(position) = store.position
+            && let Err(error) = store.gaps.record_stop(position)
+        {
+            tracing::warn!(%error, "cannot store where the history ends");
+        }
     }
 
     /// Writes an entry that has no event.
@@ -215,10 +221,16 @@ impl HistoryService {
         read_entries();
     }
 
-    /// Returns the Unix time from which this server may have omitted changes that `search` asks for.
+    /// Returns the Unix time from which this server may lack changes that `search` asks for.
     async fn find_first_omission(self: &Arc<Self>, search: HistorySearch) -> Option<u64> {
         self.run_search(move |history| {
-            (history.lock_current_store().omissions).find_first_omission(&search)
+            let store = history.lock_current_store();
+            // Below level 4 a peer may be of release 0.3.0, which does not say what it lacks.
+            let has_level_4 = *history.feature_level.borrow() >= FeatureLevel::V4;
+            let gap = store.gaps.find_first_gap(&search).filter(|_| has_level_4);
+            (gap.into_iter()
+                .chain(store.omissions.find_first_omission(&search)))
+            .min()
         })
         .await
     }
@@ -291,7 +303,10 @@ impl HistoryService {
     /// Flushes the `entry_count` entries that were appended with `result`, and requests their sync.
     fn finish_write(&self, store: &mut HistoryStore, entry_count: u64, result: io::Result<()>) {
         match result.and_then(|()| store.flush_files()) {
-            Err(error) => self.count_failure(entry_count, &error),
+            Err(error) => {
+                store.position = None;
+                self.count_failure(entry_count, &error);
+            }
             Ok(()) if store.has_unsynced_paths() => self.files_changed.notify_one(),
             Ok(()) => {}
         }

@@ -23,10 +23,13 @@ const RESERVATION_MS: u64 = 60_000;
 /// Beyond this many intervals of a category, the oldest two are joined.
 const MAX_INTERVAL_COUNT: usize = 256;
 
+/// Unix times in which changes may be missing, oldest first.
+pub(super) type Intervals = Vec<RangeInclusive<u64>>;
+
 pub(super) struct Omissions {
     path: PathBuf,
-    /// By [`get_index`]: the Unix times in which changes may be missing, oldest first.
-    intervals: [Vec<RangeInclusive<u64>>; 2],
+    /// By [`get_index`].
+    intervals: [Intervals; 2],
     /// A token bucket for each category, as the Unix time at which it is full again.
     bucket_full_ms: [u64; 2],
     /// The latest omitted blocks, oldest first, with their number of changes. They share their
@@ -41,6 +44,52 @@ const fn get_index(category: Category) -> Option<usize> {
         Category::Operator => Some(1),
         _ => None,
     }
+}
+
+/// Adds `times` to `intervals`, and `reservation_ms` after them.
+pub(super) fn add_interval(
+    intervals: &mut Intervals,
+    times: &RangeInclusive<u64>,
+    reservation_ms: u64,
+) {
+    let (mut start, end) = (*times.start(), *times.end());
+    let continues = |last: &mut RangeInclusive<u64>| {
+        (*last.start()..=last.end() + reservation_ms).contains(&start) && *last.end() < end
+    };
+    if let Some(last) = intervals.pop_if(continues) {
+        start = *last.start();
+    }
+    intervals.push(start..=end + reservation_ms);
+    if let [first, second, ..] = &intervals[..]
+        && intervals.len() > MAX_INTERVAL_COUNT
+    {
+        let joined = *first.start().min(second.start())..=*first.end().max(second.end());
+        intervals.splice(..2, [joined]);
+    }
+}
+
+/// Returns the earliest Unix time in `intervals`, by [`get_index`], that concerns `search`.
+pub(super) fn find_first_overlap(
+    intervals: [&Intervals; 2],
+    search: &HistorySearch,
+) -> Option<u64> {
+    // The rules that were live in an interval include those that have ended since.
+    let times = match (search.since_unix_ms, search.until_unix_ms) {
+        (Some(since), _) => since..=u64::MAX,
+        (None, until) => 0..=until.unwrap_or(u64::MAX),
+    };
+    let is_searched = |index| {
+        search
+            .category
+            .is_none_or(|it| get_index(it) == Some(index))
+    };
+    let searched = (intervals.into_iter().enumerate()).filter(|(index, _)| is_searched(*index));
+    searched
+        .flat_map(|(_, intervals)| intervals)
+        .filter(|other| other.start() <= times.end() && times.start() <= other.end())
+        .map(|other| *other.start().max(times.start()))
+        .min()
+        .filter(|_| search.attack_id.is_none())
 }
 
 impl Omissions {
@@ -110,26 +159,12 @@ impl Omissions {
     }
 
     fn store_interval(&mut self, index: usize, times: &RangeInclusive<u64>) -> io::Result<()> {
-        let (mut start, end) = (*times.start(), *times.end());
         let last = self.intervals[index].last();
-        if last.is_some_and(|last| last.contains(&start) && last.contains(&end)) {
+        if last.is_some_and(|last| last.contains(times.start()) && last.contains(times.end())) {
             return Ok(());
         }
         let mut all_intervals = self.intervals.clone();
-        let intervals = &mut all_intervals[index];
-        let continues = |last: &mut RangeInclusive<u64>| {
-            (*last.start()..=last.end() + RESERVATION_MS).contains(&start) && *last.end() < end
-        };
-        if let Some(last) = intervals.pop_if(continues) {
-            start = *last.start();
-        }
-        intervals.push(start..=end + RESERVATION_MS);
-        if let [first, second, ..] = &intervals[..]
-            && intervals.len() > MAX_INTERVAL_COUNT
-        {
-            let joined = *first.start().min(second.start())..=*first.end().max(second.end());
-            intervals.splice(..2, [joined]);
-        }
+        add_interval(&mut all_intervals[index], times, RESERVATION_MS);
         let payload = postcard::to_vec(&all_intervals).expect("every sequence has a known length");
         replace_file(&self.path, &payload, sync_path)?;
         self.intervals = all_intervals;
@@ -138,23 +173,7 @@ impl Omissions {
 
     /// Returns the earliest Unix time of an omitted change that may belong in the answer to `search`.
     pub(super) fn find_first_omission(&self, search: &HistorySearch) -> Option<u64> {
-        // The rules that were live in an interval include those that have ended since.
-        let times = match (search.since_unix_ms, search.until_unix_ms) {
-            (Some(since), _) => since..=u64::MAX,
-            (None, until) => 0..=until.unwrap_or(u64::MAX),
-        };
-        let is_searched = |index| {
-            search
-                .category
-                .is_none_or(|it| get_index(it) == Some(index))
-        };
-        let searched = (self.intervals.iter().enumerate()).filter(|(index, _)| is_searched(*index));
-        searched
-            .flat_map(|(_, intervals)| intervals)
-            .filter(|other| other.start() <= times.end() && times.start() <= other.end())
-            .map(|other| *other.start().max(times.start()))
-            .min()
-            .filter(|_| search.attack_id.is_none())
+        find_first_overlap(self.intervals.each_ref(), search)
     }
 
     /// Returns the omitted blocks of `category` that are still in memory, newest first.

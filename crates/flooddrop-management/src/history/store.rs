@@ -11,6 +11,7 @@ use flooddrop_core::{Author, Policy, Revision, RuleId};
 use flooddrop_node::EventKind;
 
 use super::entry::{Category, StoredEntry, Subject};
+use super::gaps::{Gaps, LogPosition};
 use super::note::Note;
 use super::omissions::Omissions;
 use super::policy_summary::PolicySummary;
@@ -26,6 +27,9 @@ pub(crate) struct HistoryStore {
     logs: [SegmentLog; Category::ALL.len()],
     last_id: u64,
     pub(super) omissions: Omissions,
+    pub(super) gaps: Gaps,
+    /// That of the last event with a revision, unless the files must be searched for it.
+    pub(super) position: Option<LogPosition>,
     /// Whether routine changes are written at any rate.
     pub(super) is_archiver: bool,
     /// `None` if this server may have missed a change of the policy.
@@ -46,6 +50,8 @@ impl HistoryStore {
             last_id: logs.iter().map(SegmentLog::read_last_id).max().unwrap_or(0),
             logs,
             omissions: Omissions::open_directory(directory),
+            gaps: Gaps::open_directory(directory),
+            position: None,
             is_archiver: true,
             previous_policy: None,
             previous_modes: None,
@@ -66,6 +72,10 @@ impl HistoryStore {
 
     /// Buffers the entries of `block`. Follow it with [`Self::flush_files`].
     pub(super) fn append_block(&mut self, block: &EventBlock) -> io::Result<()> {
+        for run in &block.revision_runs {
+            self.record_missed_changes(run.base_revision, run.start_unix_ms)?;
+            self.position = Some(run.end);
+        }
         let first_id = self.last_id + 1;
         let convert_to_id = |sequence| first_id + (sequence - block.first_sequence);
         self.last_id = convert_to_id(block.last_sequence);
@@ -73,7 +83,6 @@ impl HistoryStore {
             if let Some(mut entry) = StoredEntry::from_event(convert_to_id(event.sequence), event) {
                 if matches!(event.kind, EventKind::Snapshot { .. }) {
                     self.previous_policy = None;
-                    self.record_missed_changes(&entry)?;
                 }
                 self.summarize_policy(&mut entry.subject);
                 self.write_entry(Category::Policy, &entry)?;
@@ -114,21 +123,36 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Tells the omissions how many revisions lie between the latest written one and `snapshot`.
-    fn record_missed_changes(&mut self, snapshot: &StoredEntry) -> io::Result<()> {
+    /// Returns the position of the latest event that the files show.
+    fn read_position(&mut self) -> io::Result<Option<LogPosition>> {
         self.flush_files()?;
         let find_latest = |category| {
             let segments = self.logs[category as usize].list_segments();
             let mut entries = segments.iter().flat_map(Segment::read_entries);
-            entries.find_map(|entry| Some((entry.id, entry.revision?, entry.time_unix_ms)))
+            entries.find_map(|entry| Some((entry.id, (entry.time_unix_ms, entry.revision?))))
         };
         let categories = [Category::Automatic, Category::Operator, Category::Policy];
         let latest = categories.into_iter().filter_map(find_latest).max();
-        let Some(((_, previous, start_ms), revision)) = latest.zip(snapshot.revision) else {
-            return Ok(());
+        Ok(latest.map(|(_, position)| {
+            self.gaps
+                .get_stop_position()
+                .unwrap_or(position)
+                .max(position)
+        }))
+    }
+
+    /// Records the revisions up to `revision` that precede an event at `unix_ms`, but had none.
+    fn record_missed_changes(&mut self, revision: Revision, unix_ms: u64) -> io::Result<()> {
+        let position = match self.position {
+            None => self.read_position()?,
+            position => position,
         };
-        let times = start_ms.min(snapshot.time_unix_ms)..=snapshot.time_unix_ms;
-        (self.omissions).record_missed_changes(&times, revision.0.saturating_sub(previous.0))
+        let (start_ms, previous) = position.unwrap_or((unix_ms, revision));
+        let missed_count = revision.0.saturating_sub(previous.0);
+        // A server without a state starts its history with its first snapshot.
+        let has_gap = missed_count > 0 && previous > Revision(0);
+        self.gaps.record_gap(has_gap.then_some(start_ms), unix_ms)?;
+        (self.omissions).record_missed_changes(&(start_ms.min(unix_ms)..=unix_ms), missed_count)
     }
 
     /// Returns whether the latest policy in the history may not be the one in force.
@@ -370,6 +394,41 @@ mod tests {
             store.flush_files().unwrap();
             assert_eq!(store.read_counting_start_unix_ms(), Some(expected));
         }
+    }
+
+    #[test]
+    fn a_restart_after_renewals_leaves_a_gap_only_if_revisions_are_missing() {
+        let directory = tempfile::tempdir().unwrap();
+        let rule = build_rule(RuleId::Global(1), "dst_addr=192.0.2.1");
+        let rule = flooddrop_node::EnforcedRule {
+            rule: (&flooddrop_core::Rule {
+                origin: flooddrop_core::Origin::Automatic,
+                ..rule
+            })
+                .into(),
+            is_observed: false,
+        };
+        // Runs one process, and returns the start of the first gap.
+        let run_process = |revisions: &[u64]| {
+            let mut store = HistoryStore::open_directory(directory.path(), LIMIT_BYTES);
+            let events = revisions.iter().map(|&revision| Event {
+                sequence: revision,
+                time_unix_ms: revision * 10,
+                revision: Some(Revision(revision)),
+                kind: match revision {
+                    1 => EventKind::Create(rule.clone()),
+                    _ => EventKind::Update(rule.clone()),
+                },
+            });
+            let block = EventBlock::compress_events(events.collect()).unwrap();
+            store.append_block(&block).unwrap();
+            store.flush_files().unwrap();
+            store.gaps.record_stop(store.position.unwrap()).unwrap();
+            store.gaps.find_first_gap(&HistorySearch::default())
+        };
+        assert_eq!(run_process(&[1, 2, 3]), None);
+        assert_eq!(run_process(&[4, 5]), None);
+        assert_eq!(run_process(&[6, 8]), Some(60));
     }
 
     fn search_times(store: &HistoryStore, mut search: HistorySearch) -> Vec<u64> {
