@@ -33,6 +33,24 @@ Certificates still have no expiry, for the reason in `credentials.md`. The three
 - **Renewed keys are not kept in the data directory.** A wiped disk would then return with a key that its host has replaced, which is what a thief has.
 - **An agent that misses a step hears nothing from the log.** Polling while disconnected would add 18,000 handshakes to every outage, so only a refused certificate triggers the request.
 
+## A stolen `authority.json`
+
+In 0.3.0 new keys travelled only as files, so a rotation locked its thief out. With renewal, `init` on a copy of the file and an agent at another address got the new site key at `introduce`.
+The file has the root key, the shared token, and the private key of every listed host, so no certificate tells such a host from the thief.
+
+| option | result |
+| --- | --- |
+| Listed hosts register a key of their own at their first contact | Rejected: 18,000 commits at each fleet's start, and any `./install` or reimage would look like a theft |
+| Listed hosts get their keys only as files | Rejected: a rotation would touch 18,000 hosts again |
+| The leader dials the host's address, and asks it | Rejected: it needs a client identity for each retired generation, and adds only the port to the next row |
+| **The request must come from the host's address** | Chosen. Agents already bind it for the control allowlist. It also stops a copy of one host's `credentials.toml` |
+
+The file had four more ways in, now closed: a root-signed certificate for an enrolled host skipped the check of its key; the old intermediate could "restore" a new host; the old token could invite one,
+directly or through a new named token; and the log took the leader's own directory operations from any operator's token. The last is read from the code, and has no test.
+
+**What remains.** A thief who can complete a TCP handshake from a listed host's address is that host. One who poses as a replica can rewrite the log, as in 0.3.0, and so add a host.
+A host or named token that the thief created before the rotation stays until it is revoked.
+
 ## The reboot rule while a site changes
 
 Our first plan was Raft's: a new server votes only after a majority of the old ones has its enrollment. It changes no outcome. A server with an old disk whose old peers are all cut off sees the same

@@ -60,6 +60,8 @@ pub struct PeerCertificate {
     pub retired_generation: Option<u32>,
     /// Its public key, if an intermediate has signed it.
     pub issued_public_key: Option<Vec<u8>>,
+    /// The source address of the connection that has presented it.
+    pub source_address: Option<std::net::IpAddr>,
 }
 
 /// An authenticated connection. Its halves can move to different tasks; it closes when both drop.

@@ -282,7 +282,10 @@ impl Network {
             self.emulator.wait_for_handshake(endpoint.identity).await;
             let has_small_mtu = self.stalled_paths.contains_address(endpoint.address);
             let start_time = Instant::now();
-            let socket = connect_tcp(self.source_address, endpoint.address, has_small_mtu).await?;
+            // The leader compares the source of a request for keys with the host's address.
+            let is_checked = service == Service::Enrollment && endpoint.address.ip().is_loopback();
+            let source = Some(self.source_address).filter(|it| is_checked || !it.is_loopback());
+            let socket = connect_tcp(source, endpoint.address, has_small_mtu).await?;
             if service == Service::Log {
                 // An orderly close would go on retransmitting an abandoned proposal.
                 socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
@@ -338,6 +341,7 @@ impl Network {
         let certificate = (service == Service::Enrollment).then(|| PeerCertificate {
             retired_generation,
             issued_public_key: session.peer_certificates().and_then(get_issued_public_key),
+            source_address: (stream.get_ref().0.socket.peer_addr().ok()).map(|it| it.ip()),
         });
         Ok(Connection {
             peer_certificate: certificate.map(Box::new),

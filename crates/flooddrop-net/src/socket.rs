@@ -50,7 +50,7 @@ pub fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Connects from `source`, since the control allowlist covers no other address of this host.
 pub(crate) async fn connect_tcp(
-    source: IpAddr,
+    source: Option<IpAddr>,
     address: SocketAddr,
     has_small_mtu: bool,
 ) -> io::Result<TcpStream> {
@@ -58,7 +58,7 @@ pub(crate) async fn connect_tcp(
     if has_small_mtu && address.is_ipv4() {
         SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)?;
     }
-    if !source.is_loopback() {
+    if let Some(source) = source {
         // This fails for another address family, or for a command that runs on another host. The
         // kernel then chooses the source.
         drop(socket.bind((source, 0).into()));

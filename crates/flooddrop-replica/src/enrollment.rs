@@ -2,6 +2,7 @@
 //! has committed the request, so a deposed leader issues nothing to a revoked host.
 
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -176,12 +177,33 @@ impl Session<'_> {
         })
     }
 
+    /// Refuses a request for keys that does not come from the host's `address`. Nothing else tells a
+    /// host of the inventory from the holder of `authority.json`, which has that host's private key.
+    fn check_source(&self, address: IpAddr) -> Result<(), Refusal> {
+        let (server, address) = (self.peer.server, address.to_canonical());
+        let source = self.certificate.source_address.map(|it| it.to_canonical());
+        let source = source.ok_or_else(|| build_failure("the connection has closed"))?;
+        // Such a host cannot connect from its address, and only it has its recorded key.
+        let is_exempt = Host::has_enrolled_number(server) && source.is_ipv4() != address.is_ipv4();
+        if source == address || is_exempt {
+            return Ok(());
+        }
+        let message = format!(
+            "server {server} has the address {address}, but the request came from {source}"
+        );
+        tracing::warn!("refused a request for keys: {message}");
+        self.context.count_refusal();
+        Err(RefusalKind::Unauthorized.with_message(message))
+    }
+
     /// Commits what the peer has shown, and returns its credentials without a certificate.
     async fn record_keys(
         &self,
+        host: &EnrolledHost,
         step: u32,
         next_key: Option<&[u8]>,
     ) -> Result<Credentials, Refusal> {
+        self.check_source(host.endpoint.address.ip())?;
         let (issuer, certificate) = (self.get_issuer()?, &self.certificate);
         let report = KeyReport {
             identity: self.peer,
@@ -201,11 +223,9 @@ impl Session<'_> {
             RefusalKind::Invalid
                 .with_message(format!("{} has its files from the inventory", self.peer))
         })?;
-        let mut credentials = self.record_keys(0, None).await?;
-        let (host, settings) = (
-            self.describe_host(self.peer).await?,
-            &self.get_issuer()?.settings,
-        );
+        let host = self.describe_host(self.peer).await?;
+        let mut credentials = self.record_keys(&host, 0, None).await?;
+        let settings = &self.get_issuer()?.settings;
         // The replicas may have taken a step since they issued the first certificate.
         credentials.certificate_pem = self.issue_certificate(&host, public_key)?;
         let settings = settings
@@ -230,7 +250,9 @@ impl Session<'_> {
                 self.context.config.node.name
             )));
         }
+        // During a rotation, the intermediate that it replaces could name any new host.
         if self.certificate.retired_generation.is_none()
+            && !self.files.inventory.directory.keys.is_rotating()
             && self.certificate.issued_public_key.is_some()
             && matches!(self.describe_host(identity).await, Err(it) if it.kind == RefusalKind::NotFound)
         {
@@ -245,9 +267,9 @@ impl Session<'_> {
         let [own_generation, generation] =
             [self.get_key_step(), step].map(KeyGenerations::get_generation);
         let next_key = (generation < own_generation).then_some(&next_key[..]);
-        let mut credentials = self.record_keys(step, next_key).await?;
+        let host = self.describe_host(identity).await?;
+        let mut credentials = self.record_keys(&host, step, next_key).await?;
         if let Some(public_key) = next_key {
-            let host = self.describe_host(identity).await?;
             credentials.certificate_pem = self.issue_certificate(&host, public_key)?;
         }
         Ok((step < self.get_key_step()).then_some(credentials))

@@ -51,6 +51,13 @@ pub enum DirectoryOperation {
     RecordKeys(KeyReport),
 }
 
+impl DirectoryOperation {
+    /// Returns whether an operator's token can request this operation.
+    pub(crate) const fn is_for_operators(&self) -> bool {
+        matches!(self, Self::Invite(_) | Self::RevokeSite(_))
+    }
+}
+
 /// What an agent that asks for the current keys has shown to the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyReport {

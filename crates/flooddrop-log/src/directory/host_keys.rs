@@ -65,9 +65,13 @@ impl HostKeys {
         });
         if report.replacing_step.is_some_and(|step| entry.step >= step) {
             return refuse("has replaced this certificate with a newer one");
-        } else if entry.is_current
-            && ![None, entry.key_hash, entry.next_key_hash].contains(&report.key_hash)
-        {
+        }
+        // The authority itself signs only the certificates of the inventory's hosts.
+        let is_other_key = match report.key_hash {
+            None => Host::has_enrolled_number(server),
+            hash => entry.is_current && ![entry.key_hash, entry.next_key_hash].contains(&hash),
+        };
+        if is_other_key {
             return refuse("has another key than this certificate");
         }
         if report.replacing_step.is_none() {

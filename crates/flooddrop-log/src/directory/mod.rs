@@ -120,6 +120,14 @@ pub struct KeyState {
 }
 
 impl KeyState {
+    /// Each rotation introduces, activates and retires.
+    const STEPS_PER_ROTATION: u32 = 3;
+
+    /// Returns whether nodes accept two generations of keys.
+    pub const fn is_rotating(&self) -> bool {
+        !self.step.is_multiple_of(Self::STEPS_PER_ROTATION)
+    }
+
     /// Returns the state that has the later step, and the certificates of both.
     pub(crate) fn merge(&self, other: &Self) -> Self {
         let mut certificates = self.issuer_certificates.clone();

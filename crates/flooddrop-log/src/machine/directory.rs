@@ -38,6 +38,8 @@ struct InvitationEntry {
 pub(super) struct EnrollmentState {
     invitations: Arc<BTreeMap<Digest, Arc<InvitationEntry>>>,
     host_keys: HostKeys,
+    /// When the unfinished key rotation began.
+    rotation_start_unix_ms: Option<u64>,
 }
 
 impl EnrollmentState {
@@ -143,7 +145,11 @@ impl StateMachine {
         self.commit_attributed_change(Change::Setting(Setting::Directory(change.into())), author);
         // A rotation replaces the token that created an invitation, and the authority that it names.
         if self.get_key_step() != previous_step {
-            self.enrollment.invitations = Arc::default();
+            let is_rotating = (self.state.directory()).is_some_and(|it| it.keys.is_rotating());
+            let (unix_ms, state) = (self.get_unix_ms(), &mut self.enrollment);
+            state.invitations = Arc::default();
+            state.rotation_start_unix_ms =
+                is_rotating.then(|| state.rotation_start_unix_ms.unwrap_or(unix_ms));
         }
     }
 
@@ -202,7 +208,22 @@ impl StateMachine {
         }
     }
 
+    /// An invitation obtains the new keys. The shared token that a rotation replaces must not, and
+    /// neither must a named token that it has created meanwhile.
+    fn check_inviting_token(&self, author: &Author) -> Result<(), Refusal> {
+        let token = (author.token.as_ref()).and_then(|name| self.state.tokens().get(name));
+        match self.enrollment.rotation_start_unix_ms {
+            Some(start_ms) if token.is_none_or(|it| it.created_at_unix_ms >= start_ms) => {
+                Err(RefusalKind::PreconditionFailed.with_message(
+                    "during a key rotation, only a named token from before its first step can invite a host; use one, or take the step `retire` first",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn add_invitation(&mut self, invitation: &Invitation, author: &Author) -> Result<(), Refusal> {
+        self.check_inviting_token(author)?;
         self.check_site(invitation.site, &invitation.site_name)?;
         if invitation.ttl.is_zero() || invitation.ttl > Invitation::MAX_TTL {
             return Err(RefusalKind::Invalid.with_message(format!(

@@ -125,7 +125,11 @@ impl LogServer {
             .then(|| submission.decode_operation())
             .transpose()?
             .map(|(_, operation)| operation)
-            .filter(|operation| is_operator || !operation.needs_operator_token())
+            .filter(|operation| match operation {
+                // The others would let a token that a rotation replaces add a host, or move one.
+                Operation::Directory(operation) => is_operator && operation.is_for_operators(),
+                _ => is_operator || !operation.needs_operator_token(),
+            })
             .ok_or_else(|| {
                 RefusalKind::Unauthorized.with_message("the operation needs an operator's token")
             })

@@ -217,11 +217,14 @@ fn only_a_members_latest_key_gets_the_current_keys() {
     // The first reply is lost, so the host still has key 2.
     record_keys(&mut log, build_report(1, 2, Some(3))).unwrap();
     record_keys(&mut log, build_report(1, 2, Some(4))).unwrap();
-    // A certificate that the authority itself has signed has no recorded key.
+    let signed_by_authority = KeyReport {
+        key_hash: None,
+        ..build_report(1, 0, None)
+    };
+    assert_refusal(record_keys(&mut log, signed_by_authority), "another key");
     let retired = KeyReport {
         replacing_step: Some(2),
-        key_hash: None,
-        ..build_report(9, 0, None)
+        ..build_report(9, 2, None)
     };
     record_keys(&mut log, retired).unwrap();
     record_keys(&mut log, retired).unwrap();

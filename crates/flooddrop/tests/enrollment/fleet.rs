@@ -126,7 +126,7 @@ impl Fleet {
         fs::write(self.get_path("inventory.toml"), text).unwrap();
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub(crate) fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command
             .current_dir(&self.directory)
@@ -147,9 +147,24 @@ impl Fleet {
 
     /// Runs an operator's command against the agent `name`.
     pub(crate) fn run_command_at(&self, name: &str, arguments: &str) -> Output {
+        self.run_command_with_token(name, arguments, "fleet/token")
+    }
+
+    pub(crate) fn run_command_with_token(
+        &self,
+        name: &str,
+        arguments: &str,
+        token_file: &str,
+    ) -> Output {
         let url = self.get_api_url(name);
-        let arguments = format!("{arguments} --api-url {url} --token-file fleet/token");
+        let arguments = format!("{arguments} --api-url {url} --token-file {token_file}");
         self.build_command(&arguments).output().unwrap()
+    }
+
+    /// Creates the named token `name`, and writes it to the file `NAME.token`.
+    pub(crate) fn create_operator_token(&self, name: &str) {
+        let token = self.get_text(&format!("token create {name}"));
+        fs::write(self.get_path(&format!("{name}.token")), token).unwrap();
     }
 
     #[track_caller]

@@ -4,6 +4,7 @@ mod fleet;
 mod flood;
 mod labels;
 mod rotation;
+mod stolen_keys;
 
 use std::fs;
 use std::thread::{self, sleep};

@@ -4,12 +4,20 @@ use std::fs;
 
 use crate::fleet::{BINARY, Fleet, SEED, expect_error, expect_success, wait_until};
 
+/// Writes the file `invitation` with the named token `scaler`, which also works during a rotation.
+fn invite_host(fleet: &Fleet, site: &str) {
+    let arguments = format!("host invite --site {site}");
+    let token = expect_success(fleet.run_command_with_token(SEED, &arguments, "scaler.token"));
+    fs::write(fleet.get_path("invitation"), token).unwrap();
+}
+
 #[test]
 fn each_rotation_step_ends_the_earlier_invitations() {
     let mut fleet = Fleet::start(BINARY);
+    fleet.create_operator_token("scaler");
     for step in ["introduce", "activate", "retire"] {
         fleet.assign_address(step);
-        fleet.invite_host("ams", "invitation");
+        invite_host(&fleet, "ams");
         fleet.take_rotation_step(step);
         expect_error(&fleet.run_join(step, "invitation"), "invitation is unknown");
     }
@@ -19,6 +27,7 @@ fn each_rotation_step_ends_the_earlier_invitations() {
 #[test]
 fn a_host_joins_with_an_invitation_of_an_agent_that_lacks_the_last_step() {
     let mut fleet = Fleet::start(BINARY);
+    fleet.create_operator_token("scaler");
     fleet.take_rotation_step("introduce");
     // The agent cannot store its next keys: it reads a copy, which a directory then replaces.
     let config_file = fleet.get_path(&format!("fleet/hosts/{SEED}/agent.toml"));
@@ -37,7 +46,7 @@ fn a_host_joins_with_an_invitation_of_an_agent_that_lacks_the_last_step() {
     assert_eq!(fleet.fetch_json(SEED, "/v1/status")["key_generation"], 1);
 
     fleet.assign_address("fra-1");
-    fleet.invite_host("fra", "invitation");
+    invite_host(&fleet, "fra");
     expect_success(fleet.run_join("fra-1", "invitation"));
     fleet.start_node("fra-1");
     fleet.wait_until_connected("fra-1");
