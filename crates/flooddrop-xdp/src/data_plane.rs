@@ -103,7 +103,7 @@ impl XdpDataPlane {
             loss_monitor: LossMonitor::start(config.interfaces.clone())?,
             loss_attribution: Mutex::default(),
             shedding_error,
-            tuner: Mutex::new(Tuner::new(Arc::clone(&loaded), clock)),
+            tuner: Mutex::new(Tuner::new(Arc::clone(&loaded), &objects, clock)),
             loaded,
             has_taken_over: AtomicBool::new(false),
             view: RwLock::default(),

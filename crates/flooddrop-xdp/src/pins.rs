@@ -117,6 +117,18 @@ impl Pins {
         Ok(names)
     }
 
+    /// Makes the objects whose name starts with `prefix` count as stored by this process.
+    pub(crate) fn retain_objects(&mut self, prefix: &str) -> io::Result<()> {
+        for name in self
+            .list_names()?
+            .iter()
+            .filter(|it| it.starts_with(prefix))
+        {
+            self.used_paths.extend(self.get_path(name));
+        }
+        Ok(())
+    }
+
     /// Removes the objects that this process has not stored, which detaches their programs.
     pub(crate) fn remove_unused_objects(&self) -> io::Result<()> {
         (self.list_names()?.iter())

@@ -14,6 +14,7 @@ use rustix::thread::CapabilitySet;
 use crate::clock::KernelClock;
 use crate::error::Context;
 use crate::fast_path::flow_summary::{FlowSummary, SUMMARY_MAP_NAME};
+use crate::fast_path::handshake_recorder;
 use crate::fast_path::repeats::RepeatLog;
 use crate::interface::AttachedInterface;
 use crate::layout::{CONNECTION_MAP_NAME, ConnectionMap, NEXT_PROGRAM, Statistics};
@@ -182,6 +183,7 @@ impl KernelObjects {
         interfaces
             .iter_mut()
             .try_for_each(|interface| interface.pin_links(&mut pins))?;
+        pins.retain_objects(handshake_recorder::PIN_PREFIX)?;
         pins.remove_unused_objects()
     }
 

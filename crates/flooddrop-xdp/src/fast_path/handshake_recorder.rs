@@ -11,14 +11,16 @@ use std::os::fd::OwnedFd;
 
 use crate::interface::EGRESS_LINK;
 use crate::netlink::Link;
+use crate::pins::Pins;
 use crate::program::{LinkHeader, build_handshake_program};
 use crate::setup::KernelObjects;
 use crate::sys::{self, Hook};
 
-/// Each attachment holds the kernel's lock for network configuration during an RCU grace period.
+/// Detaching from each takes an RCU grace period of about 35 ms.
 const MAX_INTERFACE_COUNT: usize = 256;
+/// Precedes the interface index in the name of a link's pin.
+pub(crate) const PIN_PREFIX: &str = "handshakes-";
 
-#[derive(Default)]
 pub(super) struct HandshakeRecorder {
     programs: BTreeMap<LinkHeader, OwnedFd>,
     /// By interface index.
@@ -26,10 +28,21 @@ pub(super) struct HandshakeRecorder {
 }
 
 fn get_pin_name(interface_index: u32) -> String {
-    format!("handshakes-{interface_index}")
+    format!("{PIN_PREFIX}{interface_index}")
 }
 
 impl HandshakeRecorder {
+    /// Takes over the links of the previous process. Detaching them now would delay the first rules.
+    pub(super) fn open(pins: &Pins) -> io::Result<Self> {
+        let (programs, mut links) = (BTreeMap::new(), BTreeMap::new());
+        for name in pins.list_names()? {
+            if let Some(index) = name.strip_prefix(PIN_PREFIX).and_then(|it| it.parse().ok()) {
+                links.extend(pins.find_object(&name)?.map(|link| (index, link)));
+            }
+        }
+        Ok(Self { programs, links })
+    }
+
     pub(super) fn is_attached(&self) -> bool {
         !self.links.is_empty()
     }

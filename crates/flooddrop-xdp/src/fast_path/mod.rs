@@ -2,7 +2,7 @@
 //! lookups. None of them changes a verdict. `docs/kernel.md` gives an overview.
 
 pub(crate) mod flow_summary;
-mod handshake_recorder;
+pub(crate) mod handshake_recorder;
 pub(crate) mod hot_rules;
 mod link_monitor;
 pub(crate) mod prefilter;
@@ -66,11 +66,11 @@ struct SocketSources {
 }
 
 impl SocketSources {
-    fn open() -> std::io::Result<Self> {
+    fn open(objects: &KernelObjects) -> std::io::Result<Self> {
         Ok(Self {
             sockets: SocketList::open()?,
             links: LinkMonitor::open()?,
-            recorder: HandshakeRecorder::default(),
+            recorder: HandshakeRecorder::open(&objects.pins.lock())?,
         })
     }
 }
@@ -118,13 +118,20 @@ pub(crate) struct Tuner {
 
 impl Tuner {
     /// Covers the sockets of the calling thread's network namespace.
-    pub(crate) fn new(loaded: Arc<Mutex<Option<LoadedFilter>>>, clock: KernelClock) -> Self {
+    pub(crate) fn new(
+        loaded: Arc<Mutex<Option<LoadedFilter>>>,
+        objects: &KernelObjects,
+        clock: KernelClock,
+    ) -> Self {
         Self {
             loaded,
             clock,
             selector: HotRuleSelector::default(),
             selection_worker: Worker::default(),
-            sources: SocketSources::open().ok().map(Mutex::new).map(Arc::new),
+            sources: SocketSources::open(objects)
+                .ok()
+                .map(Mutex::new)
+                .map(Arc::new),
             needs_summary: false,
             shedding_end_ns: 0,
             summary_worker: Worker::default(),

@@ -123,16 +123,18 @@ fn summary_replaces_the_socket_lookup_beside_other_interfaces_and_has_their_hand
     assert!(has_socket_summary(&data_plane));
     assert_eq!(count_links(), 2);
 
-    // The links outlive the process, as the filter does, and the next process removes them.
+    // The links outlive the process, as the filter does, and the next process takes them over.
     drop(data_plane);
     assert_eq!(count_links(), 2);
     let data_plane = create_data_plane(&config);
-    assert_eq!(count_links(), 0);
+    assert_eq!(count_links(), 2);
     start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
     rotate_summary(&data_plane);
     wait_for_socket_summary(&data_plane);
-    assert_eq!(count_links(), 2);
-    apply_changes(&data_plane, [FilterChange::Clear]);
+    check_verdicts(&data_plane, &connect_tcp(&network, &listener)[0]);
+    drop(data_plane);
+    let data_plane = create_data_plane(&config);
+    apply_changes(&data_plane, []);
     wait_until(|| {
         take_samples(&data_plane);
         count_links() == 0
