@@ -117,6 +117,11 @@ impl LinkDriver {
         }
     }
 
+    /// Returns the most events that [`Self::poll_event`] has now.
+    pub fn count_queued_events(&self) -> usize {
+        self.events.len()
+    }
+
     /// Returns the next event, if one is ready.
     pub fn poll_event(&mut self) -> Option<LinkEvent> {
         loop {

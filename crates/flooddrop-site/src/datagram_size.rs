@@ -10,6 +10,7 @@ use flooddrop_core::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::fragment::FragmentMask;
+use crate::round_clock::RoundClock;
 
 /// With 10% random loss, this many consecutive rounds need the fallback once in 400,000.
 const FALLBACK_ROUND_COUNT: u32 = 4;
@@ -91,17 +92,43 @@ impl BlackHoleDetector {
             size == DatagramSize::Small && missing & SECOND_FRAGMENT != 0;
     }
 
-    /// If the site `has_full_queue`, that explains the round's loss, and small datagrams would add to it.
-    pub(crate) fn close_round(&mut self, round: u64, has_full_queue: bool) {
-        let has_lost = std::mem::take(&mut self.has_lost_full_datagram) && !has_full_queue;
+    /// A full queue explains the round's loss, and small datagrams would add to it. A server that waits
+    /// for a core reads requests which its datagram has crossed, so its round is no evidence either way.
+    pub(crate) fn close_round(&mut self, round: u64, clock: &RoundClock) {
+        let has_lost = std::mem::take(&mut self.has_lost_full_datagram) && !clock.has_full_queue;
         self.loss_round_count = if has_lost {
-            self.loss_round_count.saturating_add(1)
+            (self.loss_round_count).saturating_add((!clock.is_delayed()).into())
         } else {
             0
         };
         if self.loss_round_count >= FALLBACK_ROUND_COUNT && round >= self.small_until_round {
             tracing::warn!("site datagrams of 1,280 bytes are being lost; sending at most 576");
             self.small_until_round = (round + 1).next_multiple_of(RETRY_PERIOD_ROUNDS);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use flooddrop_core::MonotonicTime;
+
+    use super::*;
+    use crate::config::ExchangeKind;
+    use crate::fragment::ALL_FRAGMENTS;
+
+    #[test]
+    fn repeated_requests_reduce_the_size_only_while_timers_are_punctual() {
+        for (lateness_ms, expected) in [(0, DatagramSize::Small), (20, DatagramSize::Full)] {
+            let mut clock = RoundClock::new(ExchangeKind::default(), 0, MonotonicTime::ZERO);
+            let mut detector = BlackHoleDetector::default();
+            for round in 1..10 {
+                clock.record_timer_lateness(Duration::from_millis(lateness_ms));
+                detector.record_request(ALL_FRAGMENTS, DatagramSize::Small);
+                detector.close_round(round, &clock);
+            }
+            assert_eq!(detector.get_size(10), expected);
         }
     }
 }

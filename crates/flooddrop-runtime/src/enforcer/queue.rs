@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flooddrop_node::{Atomicity, BatchKind, Event, EventBatch};
+use flooddrop_node::{Atomicity, BatchKind, Event, EventBatch, EventKind};
 
+use crate::meter::MAX_BLOCKING_READ_COUNT;
 use crate::storage::WriteSequence;
 
 /// A slow disk delays a change from the log until the control thread's first input after this.
@@ -39,6 +40,17 @@ impl Step {
             Self::Apply(batch) => matches!(batch.kind, BatchKind::Incremental(_)),
             _ => true,
         }
+    }
+
+    /// Returns the batch of this step, if it is short and changes only global rules.
+    fn find_mergeable_batch(&mut self) -> Option<&mut EventBatch> {
+        let Self::Apply(batch) = self else {
+            return None;
+        };
+        let is_mergeable = matches!(batch.kind, BatchKind::Incremental(_))
+            && batch.events.len() < MAX_BLOCKING_READ_COUNT
+            && !(batch.events.iter()).any(|event| matches!(event.kind, EventKind::Policy(_)));
+        is_mergeable.then_some(batch)
     }
 
     fn changes_only_local_rules(&self) -> bool {
@@ -110,8 +122,29 @@ impl StepQueue {
         self.is_first_step_runnable(now) || overtaking.any(Step::creates_local_rule)
     }
 
-    /// Returns the next step. A long divisible batch is returned in slices.
+    /// Moves the events of the first step into the next batch, if nothing delays that one. The filter
+    /// then copies and publishes its pages once, so an enforcer that is behind needs less time per change.
+    fn merge_first_batch(&mut self) -> Option<()> {
+        let mut steps = self.steps.iter_mut().map(|(_, step)| step);
+        let earlier = steps.next()?.find_mergeable_batch()?;
+        let later = steps
+            .find(|step| match step {
+                Step::AwaitWrite(sequence) | Step::AwaitSync(sequence) => *sequence > self.written,
+                step => !matches!(step, Step::WriteMark(_)),
+            })?
+            .find_mergeable_batch()?;
+        if earlier.events.len() + later.events.len() > MAX_BLOCKING_READ_COUNT {
+            return None;
+        }
+        earlier.events.append(&mut later.events);
+        later.events = std::mem::take(&mut earlier.events);
+        later.kind = BatchKind::Incremental(Atomicity::Immediate);
+        self.steps.pop_front().map(drop)
+    }
+
+    /// Returns the next step. A long divisible batch is returned in slices, and short batches together.
     pub(super) fn poll_step(&mut self, now: Instant) -> Option<Step> {
+        while self.merge_first_batch().is_some() {}
         if self.import.len() == 0 && self.is_first_step_runnable(now) {
             match self.steps.pop_front()?.1 {
                 Step::Apply(batch)
@@ -156,7 +189,7 @@ impl StepQueue {
 #[cfg(test)]
 mod tests {
     use flooddrop_core::{Revision, RuleId};
-    use flooddrop_node::{EnforcedRule, EventKind};
+    use flooddrop_node::EnforcedRule;
 
     use super::*;
     use crate::fixtures::build_rule;
@@ -212,6 +245,42 @@ mod tests {
         })
         .collect();
         assert_eq!(lengths, [3, IMPORT_SLICE_LENGTH, 1, 2, 4, 5]);
+    }
+
+    #[test]
+    fn queued_batches_merge_in_order_up_to_a_pending_sync_a_reply_or_the_length_limit() {
+        let (now, mut queue) = (Instant::now(), StepQueue::default());
+        queue.written = WriteSequence(1);
+        let steps = vec![
+            build_creation(RuleId::Global(1)),
+            Step::AwaitSync(WriteSequence(1)),
+            Step::WriteMark(Bytes::new()),
+            build_creation(RuleId::Global(2)),
+            Step::Reply(Box::new(|| ())),
+            build_creation(RuleId::Global(3)),
+            build_step(build_events(RuleId::Global(4), MAX_BLOCKING_READ_COUNT - 1)),
+            build_creation(RuleId::Global(5)),
+            Step::AwaitSync(WriteSequence(2)),
+            build_creation(RuleId::Global(6)),
+        ];
+        queue.push_steps(now, steps);
+        let batches: Vec<_> = std::iter::from_fn(|| queue.poll_step(now))
+            .filter_map(|step| match step {
+                Step::Apply(batch) => Some(batch.events),
+                _ => None,
+            })
+            .collect();
+        let expected = [
+            vec![(1, 1), (2, 1)],
+            vec![(3, 1), (4, MAX_BLOCKING_READ_COUNT - 1)],
+            vec![(5, 1)],
+        ]
+        .map(|runs| {
+            let runs = runs.into_iter();
+            (runs.flat_map(|(id, count)| build_events(RuleId::Global(id), count)))
+                .collect::<Vec<_>>()
+        });
+        assert_eq!(batches, expected);
     }
 
     #[test]

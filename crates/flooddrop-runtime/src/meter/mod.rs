@@ -27,7 +27,7 @@ pub use self::victims::{PortKey, TrafficProfile};
 pub const METER_INTERVAL: Duration = Duration::from_secs(2);
 /// A change of the filter waits for about this many counters, which take under a millisecond.
 /// Beyond that it waits only for those that have had packets before.
-const MAX_BLOCKING_READ_COUNT: usize = 2048;
+pub(crate) const MAX_BLOCKING_READ_COUNT: usize = 2048;
 /// Bounds the memory if nothing takes the samples.
 const MAX_SAMPLED_RULE_COUNT: usize = 16_384;
 

@@ -179,8 +179,7 @@ impl<S: MergeableSummary> Context<S> {
         let datagram_count = self.count_round_datagrams(&merge.encoded_summary);
         self.clock.close_round(round, start_time);
         self.clock.adopt_schedule(merge.schedule, datagram_count);
-        self.black_hole
-            .close_round(round, self.clock.has_full_queue);
+        self.black_hole.close_round(round, &self.clock);
         self.inbox.discard_through(round);
         let Ok(summary) = S::decode(&merge.encoded_summary) else {
             self.transport
