@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flooddrop_core::{
-    Action, ConnectionSet, Evidence, FeatureLevel, Field, Match, Mode, PacketHeader, Policy,
-    ReactionScope, Revision, RuleId, ServerId, SiteId, implement_extended_serde, protocol,
+    Action, ConnectionSet, Evidence, FeatureLevel, Field, Match, Mode, NameFormat, PacketHeader,
+    Policy, ReactionScope, Revision, RuleId, ServerId, SiteId, implement_extended_serde, protocol,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,12 @@ use self::upload::{PartId, RulePart, UploadKind};
 use crate::{DirectoryOperation, Refusal, RefusalKind, SiteSizes, TokenSpec};
 
 pub(crate) const SPARES_ESTABLISHED_REASON: &str = "spares established connections";
-/// The longest name of a feed or a token.
+/// The longest name of a feed, a token or a factor of evidence.
 const MAX_NAME_BYTES: usize = 64;
+const NAME_FORMAT: NameFormat = NameFormat {
+    max_bytes: MAX_NAME_BYTES,
+    punctuation: "._@-",
+};
 
 /// A rule as an operator writes it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -168,17 +172,8 @@ pub(crate) fn validate_ttl(ttl: Option<Duration>) -> Result<(), Refusal> {
 
 /// Checks the name of a feed or a token. `kind` says which, for the message.
 pub fn validate_name(kind: &str, name: &str) -> Result<(), Refusal> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte);
-    let is_valid = name.len() <= MAX_NAME_BYTES
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.bytes().all(is_allowed);
-    is_valid.then_some(()).ok_or_else(|| {
-        RefusalKind::Invalid.with_message(format!(
-            "the {kind} name {:?} must start with a letter or digit, and have at most \
-             {MAX_NAME_BYTES} ASCII letters, digits and characters of \"._@-\"",
-            &name[..name.floor_char_boundary(2 * MAX_NAME_BYTES)]
-        ))
-    })
+    (NAME_FORMAT.validate_name(kind, name))
+        .map_err(|error| RefusalKind::Invalid.with_message(error.to_string()))
 }
 
 /// A site's report of a flood. It creates an automatic rule, or renews one that covers it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use flooddrop_core::{Match, Mode, Policy, Role, SiteId};
+use flooddrop_core::{Match, Mode, NameFormat, Policy, Role, SiteId};
 
 use crate::{AgentSettings, Emulation, EnrollmentSettings, RotationStep};
 #[cfg(doc)]
@@ -145,16 +145,10 @@ impl FleetPlan {
     }
 }
 
-/// Names become file names, so they are restricted to the characters of host names.
 fn check_names<'a>(kind: &str, names: impl Iterator<Item = &'a String>) -> Result<(), String> {
     let mut seen = BTreeSet::new();
     for name in names {
-        let is_valid = name.len() <= 253
-            && name.starts_with(|character: char| character.is_ascii_alphanumeric())
-            && name
-                .chars()
-                .all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
-        if !is_valid {
+        if !NameFormat::HOST.matches(name) {
             return Err(format!(
                 "{kind} name {name:?} must be 1 to 253 letters, digits, '.', '_' and '-', and start with a letter or digit"
             ));

@@ -11,13 +11,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::tree::{FamilyTree, MAX_TREE_DEPTH, NODE_KEY_COUNT, SearchTree, V4Node, V6Node};
-use crate::{AddressRange, Digest, Family, ValueError};
+use crate::{AddressRange, Digest, Family, NameFormat, ValueError};
 
 /// The log sends a large set in parts of at most this size, so that urgent changes can pass it.
 const MAX_CHUNK_BYTES: usize = 8 << 10;
 /// The largest [`ChunkHeader`], and the largest pair of [`Distance`]s.
 const MAX_ITEM_BYTES: usize = 40;
-const MAX_NAME_BYTES: usize = 64;
+const NAME_FORMAT: NameFormat = NameFormat {
+    max_bytes: 64,
+    punctuation: "._-",
+};
 
 /// The sets by name.
 pub type SourceSets = BTreeMap<Arc<str>, Arc<SourceSet>>;
@@ -62,17 +65,7 @@ pub struct SourceSet {
 
 /// Checks the name of a set.
 pub fn validate_set_name(name: &str) -> Result<(), ValueError> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-    let is_valid = name.len() <= MAX_NAME_BYTES
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.bytes().all(is_allowed);
-    is_valid.then_some(()).ok_or_else(|| {
-        ValueError::new(format!(
-            "the set name {:?} must start with a letter or digit, and have at most {MAX_NAME_BYTES} \
-             ASCII letters, digits and characters of \"._-\"",
-            &name[..name.floor_char_boundary(2 * MAX_NAME_BYTES)]
-        ))
-    })
+    NAME_FORMAT.validate_name("set", name)
 }
 
 /// Sorts `ranges`, and joins those that overlap or touch.
