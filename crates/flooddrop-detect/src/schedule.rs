@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, convert_to_millis};
+use flooddrop_core::{MonotonicTime, TokenBucket, convert_to_millis};
 
 use crate::header_sample::{IDLE_SAMPLE_BYTES, Interest, MAX_SAMPLE_BYTES};
 use crate::pool::{HeaderPool, PooledHeader};
@@ -41,8 +41,8 @@ pub(crate) struct MiningSchedule {
     last_quiet_time: MonotonicTime,
     new_header_count: usize,
     is_mining_requested: bool,
-    /// A token bucket of failed queries, as the time at which it will be full again.
-    failures_forgotten_time: MonotonicTime,
+    /// Limits the urgent queries that lead to no rule.
+    failure_budget: TokenBucket,
 }
 
 impl MiningSchedule {
@@ -83,7 +83,7 @@ impl MiningSchedule {
                 *peak = load_percent;
                 self.last_burst_time = now;
                 self.active_until = now + ACTIVE_DURATION;
-                self.failures_forgotten_time = now;
+                self.failure_budget = TokenBucket::new(now);
                 self.is_mining_requested = true;
             } else {
                 *peak -= scale_count(peak.saturating_sub(load_percent), elapsed_ms, 4000)
@@ -106,11 +106,10 @@ impl MiningSchedule {
     ) {
         if has_new_rules {
             self.active_until = now + ACTIVE_DURATION;
-            self.failures_forgotten_time = now;
+            self.failure_budget = TokenBucket::new(now);
             self.reset_peak_load();
         } else if self.allows_urgent_query(now) {
-            self.failures_forgotten_time =
-                self.failures_forgotten_time.max(now) + FAILURE_DECAY_INTERVAL;
+            self.failure_budget.add_debt(now, FAILURE_DECAY_INTERVAL);
         }
         self.is_mining_requested |=
             (has_new_rules || needs_refinement) && self.allows_urgent_query(now);
@@ -126,7 +125,7 @@ impl MiningSchedule {
     }
 
     pub(crate) fn allows_urgent_query(&self, now: MonotonicTime) -> bool {
-        self.failures_forgotten_time - now < FAILURE_DECAY_INTERVAL * MAX_URGENT_FAILURE_COUNT
+        self.failure_budget.get_debt(now) < FAILURE_DECAY_INTERVAL * MAX_URGENT_FAILURE_COUNT
     }
 
     /// Returns whether a flood has probably just begun or changed.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::MonotonicTime;
+use flooddrop_core::{MonotonicTime, TokenBucket};
 
 /// One holder gets at most 20 writes a second.
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -14,14 +14,14 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// A token bucket for each holder, at a rate that falls with the number of active holders.
 pub(crate) struct Quota<Holder> {
-    /// When each active holder's bucket is full again.
-    full_times: BTreeMap<Holder, MonotonicTime>,
+    /// A holder is active until its bucket is full again.
+    buckets: BTreeMap<Holder, TokenBucket>,
 }
 
 impl<Holder> Default for Quota<Holder> {
     fn default() -> Self {
         Self {
-            full_times: BTreeMap::new(),
+            buckets: BTreeMap::new(),
         }
     }
 }
@@ -29,16 +29,13 @@ impl<Holder> Default for Quota<Holder> {
 impl<Holder: Ord> Quota<Holder> {
     /// Spends one write of the quota of `holder`, and returns whether it had one.
     pub(crate) fn take_token(&mut self, now: MonotonicTime, holder: Holder) -> bool {
-        let interval = MIN_INTERVAL.max(INTERVAL_PER_HOLDER.mul_f64(self.full_times.len() as f64));
-        let full_time = self.full_times.entry(holder).or_insert(now);
-        let has_token = *full_time < now + BURST_DURATION;
-        if has_token {
-            *full_time = now.max(*full_time) + interval;
-        }
-        has_token
+        let interval = MIN_INTERVAL.max(INTERVAL_PER_HOLDER.mul_f64(self.buckets.len() as f64));
+        let bucket = self.buckets.entry(holder).or_default();
+        bucket.take_tokens(now, interval, BURST_DURATION)
     }
 
     pub(crate) fn remove_idle_holders(&mut self, now: MonotonicTime) {
-        self.full_times.retain(|_, full_time| *full_time > now);
+        self.buckets
+            .retain(|_, bucket| bucket.get_refill_time() > now);
     }
 }

@@ -8,7 +8,7 @@
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
-use flooddrop_core::Sample;
+use flooddrop_core::{Sample, TokenBucket};
 use foldhash::fast::FixedState;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -26,9 +26,8 @@ const SAMPLES_PER_DOUBLING: u32 = 64;
 /// Thins the samples of one source. It reads no clock, so it also runs in virtual time.
 pub struct Subsampler {
     burst: Duration,
-    /// Token buckets, each as the time at which it will be full again.
-    unmatched_bucket: Instant,
-    rule_buckets: [Instant; RULE_BUCKET_COUNT],
+    unmatched_bucket: TokenBucket<Instant>,
+    rule_buckets: [TokenBucket<Instant>; RULE_BUCKET_COUNT],
     rule_hasher: FixedState,
     random: SmallRng,
 }
@@ -38,8 +37,8 @@ impl Subsampler {
     pub fn new(now: Instant, burst: Duration, seed: u64) -> Self {
         Self {
             burst,
-            unmatched_bucket: now,
-            rule_buckets: [now; RULE_BUCKET_COUNT],
+            unmatched_bucket: TokenBucket::new(now),
+            rule_buckets: [TokenBucket::new(now); RULE_BUCKET_COUNT],
             rule_hasher: FixedState::with_seed(seed),
             random: SmallRng::seed_from_u64(seed),
         }
@@ -47,7 +46,6 @@ impl Subsampler {
 
     /// Removes the `samples` that exceed the limits, and raises the weights of the others.
     pub fn thin_samples(&mut self, now: Instant, samples: &mut Vec<Sample>) {
-        let burst_end = now + self.burst;
         samples.retain_mut(|sample| {
             let (bucket, interval) = match sample.rule {
                 None => (&mut self.unmatched_bucket, UNMATCHED_SAMPLE_INTERVAL),
@@ -57,7 +55,7 @@ impl Subsampler {
                     (&mut self.rule_buckets[index], MATCHED_SAMPLE_INTERVAL)
                 }
             };
-            let overdraft = bucket.saturating_duration_since(burst_end);
+            let overdraft = bucket.get_debt(now).saturating_sub(self.burst);
             let exponent = overdraft.as_micros() / (interval * SAMPLES_PER_DOUBLING).as_micros();
             let exponent = u32::try_from(exponent)
                 .unwrap_or(u32::MAX)
@@ -65,7 +63,7 @@ impl Subsampler {
             let is_kept = exponent == 0 || self.random.random::<u32>().leading_zeros() >= exponent;
             if is_kept {
                 let cost = interval * sample.weight.min(REFERENCE_WEIGHT) / REFERENCE_WEIGHT;
-                *bucket = now.max(*bucket) + cost;
+                bucket.add_debt(now, cost);
                 sample.weight <<= exponent;
             }
             is_kept

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::{Action, Evidence, MonotonicTime, PacketHeader, Prefix};
+use flooddrop_core::{Action, Evidence, MonotonicTime, PacketHeader, Prefix, TokenBucket};
 use itertools::Itertools;
 
 use super::{ImportCause, KeyCount};
@@ -284,8 +284,7 @@ pub(crate) struct KeyTable {
     /// What this server has received and has yet to announce, and when.
     pending: BTreeMap<Prefix, (KeyState, MonotonicTime)>,
     next_query_time: MonotonicTime,
-    /// A token bucket of urgent queries, as the time at which it will be full again.
-    urgent_budget_time: MonotonicTime,
+    urgent_query_budget: TokenBucket,
     /// Whether this server proposes the recounts, as the last round's miner.
     is_miner: bool,
 }
@@ -376,7 +375,8 @@ impl KeyTable {
                 QUERY_INTERVAL
             };
         if query.is_urgent {
-            self.urgent_budget_time = self.urgent_budget_time.max(now) + URGENT_QUERY_INTERVAL;
+            self.urgent_query_budget
+                .add_debt(now, URGENT_QUERY_INTERVAL);
         }
         for state in &query.keys {
             let key = self.keys.entry(state.victim).or_default();
@@ -411,7 +411,7 @@ impl KeyTable {
 
     /// Returns whether this server has a query that should not wait for the periodic rounds.
     pub(crate) fn has_urgent_query(&self, now: MonotonicTime) -> bool {
-        self.urgent_budget_time - now < URGENT_QUERY_INTERVAL * URGENT_BURST_COUNT
+        self.urgent_query_budget.get_debt(now) < URGENT_QUERY_INTERVAL * URGENT_BURST_COUNT
             && (self
                 .pending
                 .values()

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use flooddrop_core::MonotonicTime;
+use flooddrop_core::{MonotonicTime, TokenBucket};
 
 use super::admission::WriteKind;
 use crate::timing::{MIN_COALESCED_REQUESTS, SEND_INTERVAL, TICK_INTERVAL};
@@ -49,8 +49,7 @@ pub(super) struct Pacer {
     last_urgent_arrival_at: Option<MonotonicTime>,
     has_isolated_urgent_request: bool,
     has_new_flood: bool,
-    /// When the token bucket of new floods is full again.
-    bucket_full_at: MonotonicTime,
+    new_flood_budget: TokenBucket,
 }
 
 impl Pacer {
@@ -58,7 +57,8 @@ impl Pacer {
         let Some(last_command_at) = self.last_command_at else {
             return MonotonicTime::ZERO;
         };
-        let token_time = self.bucket_full_at - TICK_INTERVAL * (NEW_FLOOD_BURST - 1);
+        let token_time =
+            self.new_flood_budget.get_refill_time() - TICK_INTERVAL * (NEW_FLOOD_BURST - 1);
         let deadlines = [
             self.has_isolated_urgent_request.then_some(last_command_at),
             self.has_new_flood.then_some(token_time),
@@ -112,8 +112,9 @@ impl Pacer {
             self.record_batch(now);
         }
         if std::mem::take(&mut self.has_new_flood) {
-            self.bucket_full_at = (self.bucket_full_at.max(now) + TICK_INTERVAL)
-                .min(now + TICK_INTERVAL * NEW_FLOOD_BURST);
+            self.new_flood_budget.add_debt(now, TICK_INTERVAL);
+            self.new_flood_budget
+                .limit_debt(now, TICK_INTERVAL * NEW_FLOOD_BURST);
         }
         let elapsed_s = (now - self.last_command_at.unwrap_or(now)).as_secs_f64();
         self.operation_rate_per_s = (self.operation_rate_per_s * RATE_TIME_CONSTANT_S

@@ -10,7 +10,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use flooddrop_core::{Prefix, RuleId, SiteId};
+use flooddrop_core::{Prefix, RuleId, SiteId, TokenBucket};
 use flooddrop_log::EncodedRule;
 use flooddrop_runtime::record_file::replace_file;
 use flooddrop_runtime::{PacketTotals, TrafficProfile, read_valid_records};
@@ -132,8 +132,8 @@ pub(super) struct Ledger {
     open: Period,
     has_unsaved_traffic: bool,
     next_save_time: Instant,
-    /// A token bucket for the bytes of closed periods, as the time at which it is full again.
-    bucket_full_time: Instant,
+    /// Limits the bytes of closed periods.
+    byte_budget: TokenBucket<Instant>,
 }
 
 impl Ledger {
@@ -158,7 +158,7 @@ impl Ledger {
             open: stored.filter(|it| it.id >= next_id).unwrap_or(empty),
             has_unsaved_traffic: false,
             next_save_time: Instant::now(),
-            bucket_full_time: Instant::now(),
+            byte_budget: TokenBucket::new(Instant::now()),
         }
     }
 
@@ -209,7 +209,7 @@ impl Ledger {
             return Ok(());
         }
         let (record, [start_ms, end_ms]) = (period.encode_period(), period.interval_unix_ms);
-        let has_budget = self.bucket_full_time <= now + RETENTION / BURST_DIVISOR;
+        let has_budget = self.byte_budget.get_debt(now) <= RETENTION / BURST_DIVISOR;
         if is_full || has_budget && end_ms - start_ms >= MIN_PERIOD_MS {
             // A failed write may have reached the file, so its period is never written again.
             let id = period.id;
@@ -219,8 +219,8 @@ impl Ledger {
             };
             self.has_unsaved_traffic = false;
             let cost = RETENTION.mul_f64(record.len() as f64 / self.limit_bytes as f64);
-            self.bucket_full_time =
-                (now.max(self.bucket_full_time) + cost).min(now + RETENTION / 8);
+            self.byte_budget.add_debt(now, cost);
+            self.byte_budget.limit_debt(now, RETENTION / 8);
             self.log.append_record(id, &record)?;
             // Like the open period's file, the segment is left to the kernel's writeback.
             self.log.take_unsynced_paths();
