@@ -19,6 +19,12 @@ pub(crate) fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bo
     }
 }
 
+/// Creates a named token, and returns a client that uses it.
+pub(crate) fn create_token(operator: &Client, body: &Value) -> Client {
+    let reply = operator.send_request("POST", "/v1/tokens", body);
+    operator.with_token(reply.expect_status(201)["token"].as_str().unwrap())
+}
+
 pub(crate) fn build_drop_rule(destination: &str) -> Value {
     json!({"action": "drop", "match": {"dst_addr": destination}})
 }

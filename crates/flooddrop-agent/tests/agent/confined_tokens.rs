@@ -1,15 +1,14 @@
 //! A token with prefixes reads only what concerns them, and has a rule quota.
 
 use std::sync::mpsc;
-use std::time::Duration;
 
-use flooddrop_core::{Family, PacketHeader, Verdict};
+use flooddrop_core::{Family, PacketHeader};
 use flooddrop_ingest::capture::read_capture_from;
 use serde_json::{Value, json};
 
-use crate::client::{Client, build_drop_rule, collect_values, wait_until};
+use crate::client::{Client, build_drop_rule, collect_values, create_token, wait_until};
 use crate::fleet::TestFleet;
-use crate::floods::build_flood_header;
+use crate::floods::{build_flood_header, start_traffic};
 
 const OWN_VICTIM: &str = "198.18.0.1";
 const OTHER_VICTIM: &str = "198.19.77.1";
@@ -22,11 +21,6 @@ const SECRETS: [&str; 6] = [
     "-server",
     "127.0.",
 ];
-
-fn create_token(operator: &Client, body: &Value) -> Client {
-    let reply = operator.send_request("POST", "/v1/tokens", body);
-    operator.with_token(reply.expect_status(201)["token"].as_str().unwrap())
-}
 
 /// Returns the ID of a new drop rule.
 fn create_rule(client: &Client, destination: &str) -> String {
@@ -70,8 +64,6 @@ pub(crate) fn start_floods(
     other_victim: &str,
     has_one_vector: bool,
 ) -> mpsc::Sender<()> {
-    let mut worker = fleet.create_worker();
-    let (flood_guard, stop_signal) = mpsc::channel();
     let other_address = Family::split_address(other_victim.parse().unwrap()).1;
     let build_header = move |index| match build_flood_header(index) {
         header if index % 2 == 0 => header,
@@ -86,16 +78,7 @@ pub(crate) fn start_floods(
             ..header
         },
     };
-    std::thread::spawn(move || {
-        let mut headers = (0..).map(build_header);
-        while stop_signal.recv_timeout(Duration::from_millis(20))
-            == Err(mpsc::RecvTimeoutError::Timeout)
-        {
-            let batch: Vec<_> = headers.by_ref().take(400).collect();
-            worker.classify(&batch, &mut [Verdict::Pass; 400]);
-        }
-    });
-    flood_guard
+    start_traffic(fleet, 400, (0..).map(build_header))
 }
 
 /// Sends each `GET` of the `OpenAPI` document, with each of `ids`.

@@ -75,15 +75,23 @@ pub(crate) fn start_sites_with_webhook(server_counts: &[usize]) -> (TestFleet, W
 
 /// Floods agent 0 until the result is dropped.
 pub(crate) fn start_flood(fleet: &TestFleet) -> mpsc::Sender<()> {
+    start_traffic(fleet, 200, (0..).map(build_flood_header))
+}
+
+/// Gives agent 0 `batch_length` of `headers` every 20 ms, until the result is dropped.
+pub(crate) fn start_traffic(
+    fleet: &TestFleet,
+    batch_length: usize,
+    mut headers: impl Iterator<Item = PacketHeader> + Send + 'static,
+) -> mpsc::Sender<()> {
     let mut worker = fleet.create_worker();
     let (flood_guard, stop_signal) = mpsc::channel();
     std::thread::spawn(move || {
-        let mut headers = (0..).map(build_flood_header);
         while stop_signal.recv_timeout(Duration::from_millis(20))
             == Err(mpsc::RecvTimeoutError::Timeout)
         {
-            let batch: Vec<_> = headers.by_ref().take(200).collect();
-            worker.classify(&batch, &mut [Verdict::Pass; 200]);
+            let batch: Vec<_> = headers.by_ref().take(batch_length).collect();
+            worker.classify(&batch, &mut vec![Verdict::Pass; batch_length]);
         }
     });
     flood_guard

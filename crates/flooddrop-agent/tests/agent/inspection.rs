@@ -13,7 +13,7 @@ use flooddrop_ingest::capture::visit_frames;
 use flooddrop_ingest::sflow::encode_frames;
 use serde_json::{Value, json};
 
-use crate::client::{Client, Reply, build_drop_rule, collect_values, wait_until};
+use crate::client::{Client, Reply, build_drop_rule, collect_values, create_token, wait_until};
 use crate::fleet::TestFleet;
 
 const UDP_PAYLOAD_OFFSET: usize = 42;
@@ -83,11 +83,6 @@ fn read_frames(reply: &Reply) -> Vec<Vec<u8>> {
 fn assert_rate(actual: &Value, expected: f64) {
     let error = (actual.as_f64().unwrap() - expected).abs();
     assert!(error <= 0.2 * expected, "{actual}, expected {expected}");
-}
-
-fn create_token(operator: &Client, body: &Value) -> Client {
-    let reply = operator.send_request("POST", "/v1/tokens", body);
-    operator.with_token(reply.expect_status(201)["token"].as_str().unwrap())
 }
 
 #[test]
