@@ -102,7 +102,7 @@ Both are tested by `sequence_gap_counts_as_one_sample_and_a_reset_ends_the_corre
 - A relay can overstate a barrier's age, which is not signed, with the same effect.
 - The sFlow correction is a moving average, so the 32 or so samples after an overload carry part of its weight.
 
-`duplicates` finds no identical run of six lines in the new code. One Rust file, `region.rs` in the detector, has just over 500 lines. Every test that `docs/guarantees.md` names exists.
+A search for duplicate code finds no identical run of six lines in the new code. One Rust file, `region.rs` in the detector, has just over 500 lines. Every test that `docs/guarantees.md` names exists.
 
 ## Third review: the commands and the attack records
 

@@ -8,7 +8,7 @@ At f28fe41 a rebooted agent trusted only the log for drop rules, and any one enf
 - A site that lost power detected nothing, because no peer was enforcing.
 - A wiped server took the allowlist of one stale peer.
 
-`research/reboot-rule.md` compares five rules. We built the one that it recommends: sync before applying, and recover from a quorum.
+An earlier study compared five rules. We built the one that it recommended: sync before applying, and recover from a quorum.
 
 ## How peers answer
 

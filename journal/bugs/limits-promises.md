@@ -109,5 +109,5 @@ An independent reader listed every condition that the manual of 0.2.0 puts on th
 | Idempotency keys without a bound, or for 24 hours | The replicated state must be bounded. `api.md` links the bound |
 | An automatic rule expires after `rule_ttl_s`, or 16 times that | Only a returning flood's next rule has the longer TTL, so that pulses do not leak. The policy's reference says so |
 | `ready` without a data plane | It means that the server has every rule. A rolling restart of an sFlow site waits for it, and `no_data_plane` is a critical alert |
-| Suppressions and unprotected rules at feature level 1 | A replica must give 0.1.0's results until `upgrade finish`. `local-rules.md` says so |
+| Suppressions and unprotected rules at feature level 1 | A replica must give 0.1.0's results until `upgrade finish`. [The levels](../feature-level.md#what-levels-2-and-3-change) list the differences |
 | A threshold under 25 samples a second is refused, or slow | New policies are refused. An sFlow exporter's own rate and an already saved threshold are not checked |
