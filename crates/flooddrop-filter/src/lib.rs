@@ -91,7 +91,7 @@ struct SharedState {
     writer: Mutex<Writer>,
     rate_limiters: RateLimiters,
     counters: Counters,
-    /// The shard of [`Filter::classify_sample`], created by its first call.
+    /// The shard of [`Filter::classify_samples`], created by its first call.
     sample_counters: Mutex<Option<ShardWriter>>,
 }
 
@@ -165,14 +165,6 @@ impl Filter {
             let compiled = snapshot.rules.get_rule(slot);
             compiled == CompiledRule::new(rule, false, compiled.generation)
         })
-    }
-
-    /// Returns whether the live rule `id` is an allowlist entry.
-    pub fn has_allowlist_entry(&self, id: RuleId) -> bool {
-        let writer = self.0.writer.lock();
-        let snapshot = self.0.published.load();
-        let slot = writer.slots.find_slot(id);
-        slot.is_some_and(|slot| snapshot.rules.get_row(slot).rank == rank::ALLOW_RANK)
     }
 
     /// Returns the set called `name`.

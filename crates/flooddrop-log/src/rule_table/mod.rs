@@ -121,11 +121,6 @@ impl RuleTable {
             .filter(|id| self.get(*id).is_none())
     }
 
-    /// Returns an automatic rule that covers `matcher`.
-    pub fn find_covering(&self, matcher: &Match) -> Option<&EncodedRule> {
-        self.iter_covering(matcher).next()
-    }
-
     /// Returns the automatic rules that cover `matcher`, longest destination prefix first.
     pub fn iter_covering(&self, matcher: &Match) -> impl Iterator<Item = &EncodedRule> {
         let rules = self.iter_candidates(matcher, MatchRelation::Covering);

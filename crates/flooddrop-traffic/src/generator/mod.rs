@@ -84,11 +84,6 @@ impl FlowGenerator {
         headers[0]
     }
 
-    /// Overwrites `headers` with the next headers.
-    pub fn fill(&mut self, headers: &mut [PacketHeader]) {
-        headers.fill_with(|| self.draw_header());
-    }
-
     #[inline(never)]
     fn generate_block(&mut self) {
         self.block.resize(BLOCK_LENGTH, PacketHeader::default());
