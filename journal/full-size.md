@@ -162,6 +162,8 @@ P1, P2 and P5 held, and no legitimate packet was dropped. It was one run, of 337
 - 2,183 times, an agent took late datagrams for lost ones, and reduced their size. That is not traced.
 - The scorer took 12 s on 8 cores, for 989 MB of records.
 
-## What remains
+## The final code
 
-A run that keeps the promises at 18,000 needs cheaper agents, or fewer of them on the VMs that lose the most time.
+1. **Does the upgrade from 0.3.0 still keep the promises?** Since its last run, `upgrade finish` also moves the directory into the log, and starts stepwise lists and one notification for each flood. That needs 300 sites, but not 60 servers in each: 300 x 6 on 40 VMs.
+2. **Do 18,000 agents keep the promises if no VM gets more agents than it can run?** The agents now [put a round ahead of a backlog](starved-agents.md). Each VM first runs one site for 15 s, and gets a weight from its share of busy and stolen time.
+   The scenario is unchanged, and so is the cluster: 250 VMs of 8 cores for the agents.
