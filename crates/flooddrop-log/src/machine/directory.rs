@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flooddrop_core::{
-    Author, Digest, Match, PeerIdentity, Role, RuleId, ServerId, SiteId, convert_to_millis,
+    Author, Digest, Match, NameFormat, PeerIdentity, Role, RuleId, ServerId, SiteId,
+    convert_to_millis,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,6 @@ const MAX_INVITATIONS: usize = 65_536;
 const MAX_SITE_MEMBERS: usize = 1024;
 /// With more, an enrollment ends the oldest one's entry, so that autoscaling fills no directory.
 const MAX_REVOKED_HOSTS_PER_SITE: usize = 64;
-const MAX_NAME_BYTES: usize = 253;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct InvitationEntry {
@@ -54,18 +54,15 @@ impl EnrollmentState {
     }
 }
 
-/// Checks the name of a site or a host, which becomes a file name. `kind` says which.
+/// Checks the name of a site or a host. `kind` says which.
 fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-    if name.len() <= MAX_NAME_BYTES
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.bytes().all(is_allowed)
-    {
+    if NameFormat::HOST.matches(name) {
         return Ok(());
     }
     Err(RefusalKind::Invalid.with_message(format!(
-        "the {kind} name {:?} must be 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' and '-', and start with a letter or digit",
-        &name[..name.floor_char_boundary(64)]
+        "the {kind} name {:?} must be 1 to {} letters, digits, '.', '_' and '-', and start with a letter or digit",
+        &name[..name.floor_char_boundary(64)],
+        NameFormat::HOST.max_bytes
     )))
 }
 
