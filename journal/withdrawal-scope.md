@@ -24,7 +24,7 @@ there is no gap and a site's servers derive the same IDs without a message.
 
 ## Feature level 1
 
-The state machine must replay as f28fe41 does, so the agent adds operations; `docs/rule-log.md` lists them.
+The state machine must replay as f28fe41 does, so the agent adds operations; [the table of levels](feature-level.md#what-levels-2-and-3-change) lists them.
 A wider suppression at the same destination would cover the variants there, but a /15 rule would no longer cover it, and old
 agents would accept that rule. A *narrower* one works for both: every rule that drops an example packet covers that packet's
 exact match. The agent also removes connection state from the suppressed match, which f28fe41 cannot read.

@@ -15,7 +15,7 @@ All runs are in virtual time, on generated and model-labelled traffic.
 | Reflection with the lengths of the victim's own DNS replies, without connection state | No rule meets both limits. In the reported case, 9.5% of the replies have the flood's lengths, and 90% of those have the TTLs of half the flood. Dropping that half takes 8.5% of the replies and 0.17% of the site (computed), against limits of 5% and 0.1%. Its 3,053 sources exceed the 512 that a vector may name. The other half is dropped. `known_bug_reflection_with_the_lengths_of_requested_replies_is_dropped` |
 | A spoofed flood with the lengths of the victim's players, without connection state | The same. In the reported case, 4.4% of the flood lies within the players' ranges of every field (computed), and 1% may pass. Rules for the other sources and ports drop most of the rest |
 | Segments without handshakes, and private sources that repeat | Each gives half of its signal, since long connections and internal clients have the same samples |
-| A flow under about 2,000 packets/s at a victim | It stays: no sample shows it. Rules spare the kinds of rare packet that `docs/detection.md` lists. `known_bug_rule_spares_a_flow_without_samples` |
+| A flow under about 2,000 packets/s at a victim | It stays: no sample shows it. Rules spare the kinds of rare packet that `mining/essential.rs` lists. `known_bug_rule_spares_a_flow_without_samples` |
 | A service or client that is new during an attack, and that a rule matches | It stays: the data plane sees only the match, and spares it once it is `established` |
 | Overload limits that dropped clients after the flood's rules had arrived | [Fixed](overload_limit_below_normal_rate.md). A crowd that takes a server over `overload_pps` is still limited, as configured |
 | A rule at 68% of the threshold | It stays: a rate is estimated from a few dozen samples, and P4 must hold at exactly the threshold. No rule is made at half of it |
