@@ -237,6 +237,7 @@ pub(crate) struct Level4Settings {
     pub(crate) directory: Option<Arc<Directory>>,
     pub(crate) operator_keys: Arc<[TokenVerifier]>,
     pub(crate) unfinished_lists: Vec<Arc<UnfinishedList>>,
+    pub(crate) started_list_count: u64,
 }
 
 /// The named tokens by name.
@@ -292,7 +293,10 @@ impl ExtendedSettings {
                 Arc::make_mut(self.level_4.directory.get_or_insert_default()).apply_change(change);
             }
             Setting::OperatorKeys(keys) => self.level_4.operator_keys = Arc::clone(keys),
-            Setting::ListStarted(list) => self.level_4.unfinished_lists.push(Arc::clone(list)),
+            Setting::ListStarted(list) => {
+                self.level_4.unfinished_lists.push(Arc::clone(list));
+                self.level_4.started_list_count = self.level_4.started_list_count.wrapping_add(1);
+            }
             Setting::ListFinished(id) => self.level_4.unfinished_lists.retain(|it| it.id != *id),
             Setting::SetReplaced(set) => {
                 Arc::make_mut(&mut self.level_4.sets)

@@ -129,6 +129,11 @@ impl LogState {
         &self.settings.extended.level_4.unfinished_lists
     }
 
+    /// Returns how many lists have ever been among [`Self::unfinished_lists`].
+    pub fn started_list_count(&self) -> u64 {
+        self.settings.extended.level_4.started_list_count
+    }
+
     /// Returns the named tokens. [`crate::find_token`] looks up a bearer token in them.
     pub const fn tokens(&self) -> &Arc<TokenTable> {
         &self.settings.extended.tokens

@@ -66,25 +66,86 @@ impl Api {
         is_affected: impl Fn(&UnfinishedList) -> bool,
         read: impl Fn() -> F,
     ) -> ApiResult<(T, bool)> {
-        let (deadline, mut result) = (Instant::now() + REQUEST_TIMEOUT, None);
-        loop {
+        let read_lists = || async {
             let status = self.context.control.read_node(|node, now| {
-                let lists = node.log_state().unfinished_lists().to_vec();
-                (!lists.is_empty()).then(|| (lists, node.get_status(now).log.is_connected))
-            });
-            let (lists, is_connected) = status.await?.unwrap_or_default();
-            match (lists.iter().find(|list| is_affected(list)), result.take()) {
-                (None, Some(value)) => return Ok((value, false)),
-                (None, None) => result = Some(read().await?),
-                (Some(_), _) if !is_connected => return Ok((read().await?, true)),
-                (Some(list), _) if Instant::now() >= deadline => {
-                    return Err(ErrorCode::Unavailable.with_message(format!(
-                        "the rule log is still writing a list of {} changes; retry, or select other rules",
-                        list.change_count
-                    )));
+                let unfinished = node.log_state().unfinished_lists().to_vec();
+                ListStatus {
+                    is_cut_off: !unfinished.is_empty() && !node.get_status(now).log.is_connected,
+                    started_count: node.log_state().started_list_count(),
+                    unfinished,
                 }
-                (Some(_), _) => sleep(LIST_POLL_INTERVAL).await,
+            });
+            Ok(status.await?)
+        };
+        repeat_read(read_lists, is_affected, read).await
+    }
+}
+
+struct ListStatus {
+    unfinished: Vec<Arc<UnfinishedList>>,
+    started_count: u64,
+    is_cut_off: bool,
+}
+
+/// See [`Api::read_between_lists`].
+async fn repeat_read<
+    T,
+    S: Future<Output = ApiResult<ListStatus>>,
+    F: Future<Output = ApiResult<T>>,
+>(
+    read_lists: impl Fn() -> S,
+    is_affected: impl Fn(&UnfinishedList) -> bool,
+    read: impl Fn() -> F,
+) -> ApiResult<(T, bool)> {
+    let (deadline, mut result) = (Instant::now() + REQUEST_TIMEOUT, None);
+    loop {
+        let status = read_lists().await?;
+        match (
+            status.unfinished.iter().find(|it| is_affected(it)),
+            result.take(),
+        ) {
+            // Otherwise a list has both started and finished during the read.
+            (None, Some((value, count))) if count == status.started_count => {
+                return Ok((value, false));
             }
+            (Some(_), _) if status.is_cut_off => return Ok((read().await?, true)),
+            (list, _) if Instant::now() >= deadline => {
+                let size = list.map(|it| format!(" of {} changes", it.change_count));
+                return Err(ErrorCode::Unavailable.with_message(format!(
+                    "the rule log is still writing a list{}; retry, or select other rules",
+                    size.unwrap_or_default()
+                )));
+            }
+            (None, _) => result = Some((read().await?, status.started_count)),
+            (Some(_), _) => sleep(LIST_POLL_INTERVAL).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_read_during_which_a_whole_list_was_written_is_repeated() {
+        let started_count = Cell::new(0);
+        let read_lists = || async {
+            Ok(ListStatus {
+                unfinished: Vec::new(),
+                started_count: started_count.get(),
+                is_cut_off: false,
+            })
+        };
+        let read = || async {
+            Ok(if started_count.replace(1) == 0 {
+                "part"
+            } else {
+                "whole"
+            })
+        };
+        let result = repeat_read(read_lists, |_| true, read).await;
+        assert_eq!(result.ok(), Some(("whole", false)));
     }
 }
