@@ -60,7 +60,7 @@ enum Command {
     LargeFeed(interfaces::large_feed::Arguments),
     #[command(flatten)]
     Fanout(fanout::Command),
-    /// Run the benchmarks, and write their tables into docs/performance.md
+    /// Regenerate each table of docs/performance.md that follows its commands
     Figures(figures::Arguments),
     #[command(hide = true)]
     Execute {

@@ -33,12 +33,26 @@ impl Series {
 
     /// Formats the series, in bold and with the number of misses if any value is above `target`.
     pub(crate) fn format_against(&self, target: f64) -> String {
-        match self.0.iter().filter(|&&value| value > target).count() {
+        self.format_misses(|value| value > target, "over")
+    }
+
+    /// Like [`Self::format_against`], for a `target` that is a lower bound.
+    pub(crate) fn format_against_minimum(&self, target: f64) -> String {
+        self.format_misses(|value| value < target, "under")
+    }
+
+    fn format_misses(&self, is_miss: impl Fn(f64) -> bool, direction: &str) -> String {
+        match self.0.iter().filter(|&&value| is_miss(value)).count() {
             0 => self.to_string(),
             _ if self.0.len() == 1 => format!("**{self}**"),
-            count => format!("**{self}, {count} over**"),
+            count => format!("**{self}, {count} {direction}**"),
         }
     }
+}
+
+/// Formats `value`, in bold if it is above `target`.
+pub(crate) fn format_figure(value: f64, target: f64) -> String {
+    Series::from_iter([value]).format_against(target)
 }
 
 /// Keeps three significant digits, and every digit before the point.

@@ -15,6 +15,7 @@ use crate::report::{Report, Series};
 const RULE_TARGET_MS: f64 = 250.0;
 /// The target for an alert, and for an operator's rule.
 const SECOND_MS: f64 = 1000.0;
+const TARGET_ON_TIME_PERCENT: f64 = 99.0;
 const CALIBRATION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -148,6 +149,16 @@ fn calibrate_load(trial: &mut Trial) -> Result<()> {
     Ok(())
 }
 
+/// Returns the target percentages for all requests and for known clients'. If no rule separates the
+/// flood, only the latter have one.
+const fn get_on_time_targets(load: Load) -> [f64; 2] {
+    match load {
+        Load::Crowd => [0.0; 2],
+        Load::Flood(DnsQuery) => [0.0, TARGET_ON_TIME_PERCENT],
+        _ => [TARGET_ON_TIME_PERCENT, 0.0],
+    }
+}
+
 fn add_rows(report: &mut Report, name: &str, trial: &Trial, results: &[TrialReport]) {
     let collect_times = |get_time: fn(&TrialReport) -> Option<Duration>| -> Series {
         let times = results.iter().map(get_time);
@@ -190,18 +201,15 @@ fn add_rows(report: &mut Report, name: &str, trial: &Trial, results: &[TrialRepo
         crowd_cell = crowd.to_string();
     }
     let expects_rule = !matches!(trial.load, Load::Crowd | Load::Flood(DnsQuery));
-    for TrialReport {
-        actions,
-        first_rule,
-        ..
-    } in results
-    {
-        if !expects_rule && actions.iter().any(|action| action == "drop") {
+    for result in results {
+        let first_rule = &result.first_rule;
+        if !expects_rule && result.actions.iter().any(|action| action == "drop") {
             (report.failures).push(format!(
                 "{name}: traffic like the clients' got {first_rule}"
             ));
         }
     }
+    let [on_time_target, known_target] = get_on_time_targets(trial.load);
     report.add_value(name, "ms to the site's rule", rule.get_median());
     report.add_value(name, "% of requests on time", on_time.get_median());
     report.add_row(vec![
@@ -219,8 +227,8 @@ fn add_rows(report: &mut Report, name: &str, trial: &Trial, results: &[TrialRepo
             "published",
             format!("{published_count} of {}", results.len()),
         ),
-        ("on time, %", on_time.to_string()),
-        ("known, %", known.to_string()),
+        ("on time, %", on_time.format_against_minimum(on_time_target)),
+        ("known, %", known.format_against_minimum(known_target)),
         (
             "first-time, %",
             collect_percentages(|result| result.first_time_on_time_ratio).to_string(),

@@ -6,10 +6,10 @@ use anyhow::Context;
 use clap::builder::RangedU64ValueParser;
 use serde_json::Value;
 
-use super::chatter::{build_scenario, format_figure};
+use super::chatter::build_scenario;
 use super::runner::{BenchmarkScenario, Runner, get_number};
 use super::usage::{Snapshot, ThreadUsage, record_usage};
-use crate::report::{Report, Series};
+use crate::report::{Report, Series, format_figure};
 
 /// CPU time is scaled to a machine whose empty wake-up takes this long. On a saturated host
 /// no core sleeps, so that wake-up is cheaper and the scaled figures are too high.
@@ -122,9 +122,6 @@ pub(crate) struct AgentCostArguments {
     /// The number of servers at each site. The cases with rules run three sites
     #[arg(long, default_value_t = 60, value_parser = RangedU64ValueParser::<usize>::new().range(1..=240))]
     servers: usize,
-    /// Where packets are dropped; xdp needs root
-    #[arg(long, value_parser = ["memory", "xdp"], default_value = "memory")]
-    data_plane: String,
 }
 
 impl AgentCostArguments {
@@ -132,13 +129,12 @@ impl AgentCostArguments {
         let scenarios: Vec<_> = (self.cases.iter())
             .map(|load| load.build_scenario(self.servers))
             .collect();
-        let options = ["--data-plane", &self.data_plane];
-        let runs = (self.runner).observe_scenarios(&scenarios, &options, report, |_, run| {
-            record_usage(run, self.servers)
-        })?;
+        let runs = (self.runner)
+            .observe_scenarios(&scenarios, report, |_, run| record_usage(run, self.servers))?;
         for ((&load, scenario), (run, snapshots)) in self.cases.iter().zip(scenarios).zip(runs) {
-            add_row(report, load, &scenario, &run, &snapshots)
-                .with_context(|| format!("procfs did not show the agents of {}", scenario.name))?;
+            let name = self.runner.format_row_name(&scenario.name);
+            add_row(report, &name, load, &scenario, &run, &snapshots)
+                .with_context(|| format!("procfs did not show the agents of {name}"))?;
         }
         Ok(())
     }
@@ -146,12 +142,13 @@ impl AgentCostArguments {
 
 fn add_row(
     report: &mut Report,
+    name: &str,
     load: RuleLoad,
     scenario: &BenchmarkScenario,
     run: &Value,
     snapshots: &[Snapshot],
 ) -> Option<()> {
-    let (name, attack_s) = (&scenario.name, load.get_attack_time_s());
+    let attack_s = load.get_attack_time_s();
     let normal = Period::select(snapshots, attack_s - NORMAL_PERIOD_S..attack_s)?;
     let attack = Period::select(snapshots, attack_s..scenario.duration_s)?;
     eprintln!("{name}, unscaled: {}", normal.format_threads());
@@ -177,7 +174,7 @@ fn add_row(
         ("private MB", private_mb.get_median(), memory_target),
         ("largest MB", private_mb.get_maximum(), f64::INFINITY),
     ];
-    let mut row = vec![("rules", name.clone())];
+    let mut row = vec![("rules", name.to_owned())];
     if load != RuleLoad::Idle {
         // The report counts the changes, but gives the figure only for the agent that wrote most.
         let most_bytes = get_number(run, "/agent_bytes_written_per_change");

@@ -3,7 +3,7 @@
 use super::cases::BASELINE_S;
 use super::runner::{BenchmarkScenario, FLEET_THINNING, Runner, get_number};
 use crate::flows::{format_flood, format_legitimate_flows, format_victim};
-use crate::report::{Report, Series, format_number};
+use crate::report::{Report, format_figure, format_number};
 
 /// The attack adds a flood with a new vector and victim in each interval, and none ends.
 const FLOOD_INTERVAL_S: f64 = 3.0;
@@ -33,10 +33,6 @@ pub(super) fn build_scenario(
         control_loss: 0.0,
         tables,
     }
-}
-
-pub(super) fn format_figure(value: f64, target: f64) -> String {
-    Series::from_iter([value]).format_against(target)
 }
 
 #[derive(clap::Args)]

@@ -8,12 +8,15 @@ use serde_json::Value;
 use super::cases::BASELINE_S;
 use super::runner::{BenchmarkScenario, Runner, get_number};
 use crate::flows::{format_flood, format_legitimate_flows, format_victim};
-use crate::report::{Report, Series, format_number};
+use crate::report::{Report, Series, format_figure, format_number};
 
 /// Every generated packet is then a dense sample.
 const THINNING: u32 = 100;
 /// Floods start at a random phase of the longest interval between rounds.
 const MAX_PHASE_S: f64 = 0.2;
+const NO_TARGET: f64 = f64::INFINITY;
+/// What real frames and the kernel filter may add to each time.
+const KERNEL_ALLOWANCE_MS: f64 = 10.0;
 
 #[derive(Clone, Copy)]
 struct Case {
@@ -24,18 +27,21 @@ struct Case {
     period_s: f64,
     /// Whether a random third of the site is killed as each flood starts.
     has_crashes: bool,
+    /// For the median and the 99th percentile.
+    targets_ms: [f64; 2],
+    target_leaked_percent: f64,
 }
 
 const CASES: [Case; 6] = [
-    Case::new("5x", 5.0, 0.3, 0.5),
-    Case::new("50x", 50.0, 0.3, 0.5),
-    Case::new("300x", 300.0, 0.3, 0.5),
+    Case::new("5x", 5.0, 0.3, 0.5, [25.0, 50.0]),
+    Case::new("50x", 50.0, 0.3, 0.5, [15.0, 35.0]),
+    Case::new("300x", 300.0, 0.3, 0.5, [15.0, 35.0]),
     Case {
         has_crashes: true,
-        ..Case::new("third_killed", 5.0, 0.4, 2.5)
+        ..Case::new("third_killed", 5.0, 0.4, 2.5, [30.0, 80.0])
     },
-    Case::new("pulses_250ms", 20.0, 0.25, 0.25),
-    Case::new("pulses_2s", 20.0, 2.0, 2.0),
+    Case::define_pulses("pulses_250ms", 0.25, 10.0),
+    Case::define_pulses("pulses_2s", 2.0, 1.25),
 ];
 
 #[derive(clap::Args)]
@@ -59,6 +65,7 @@ impl Case {
         threshold_multiple: f64,
         duration_s: f64,
         period_s: f64,
+        targets_ms: [f64; 2],
     ) -> Self {
         Self {
             name,
@@ -66,10 +73,31 @@ impl Case {
             duration_s,
             period_s,
             has_crashes: false,
+            targets_ms,
+            target_leaked_percent: NO_TARGET,
         }
     }
 
-    fn add_row(self, report: &mut Report, run: &Value) {
+    /// Returns a case whose floods follow each other without a gap, at 20 times the threshold.
+    const fn define_pulses(
+        name: &'static str,
+        duration_s: f64,
+        target_leaked_percent: f64,
+    ) -> Self {
+        Self {
+            target_leaked_percent,
+            ..Self::new(name, 20.0, duration_s, duration_s, [NO_TARGET; 2])
+        }
+    }
+
+    fn add_row(self, report: &mut Report, runner: &Runner, run: &Value) {
+        let name = runner.format_row_name(self.name);
+        let allowance_ms = if runner.has_kernel_filter() {
+            KERNEL_ALLOWANCE_MS
+        } else {
+            0.0
+        };
+        let [median_target, p99_target] = self.targets_ms.map(|target| target + allowance_ms);
         let floods = run["floods"].as_array().map_or(&[][..], Vec::as_slice);
         let read_numbers = |pointer| floods.iter().map(move |flood| get_number(flood, pointer));
         let times: Series = read_numbers("/sites/0/time_to_drop_ms").collect();
@@ -79,15 +107,18 @@ impl Case {
             * floods.len() as f64;
         let leaked_percent = 100.0 * read_numbers("/leaked_packets").sum::<f64>() / offered_count;
         let [median, p99] = [500, 990].map(|per_mille| times.get_quantile(per_mille));
-        report.add_value(&format!("{}_median", self.name), "ms", median);
-        report.add_value(&format!("{}_p99", self.name), "ms", p99);
+        report.add_value(&format!("{name}_median"), "ms", median);
+        report.add_value(&format!("{name}_p99"), "ms", p99);
         report.add_row(vec![
-            ("case", self.name.to_owned()),
+            ("case", name),
             ("floods", floods.len().to_string()),
-            ("median, ms", format_number(median)),
-            ("p99, ms", format_number(p99)),
+            ("median, ms", format_figure(median, median_target)),
+            ("p99, ms", format_figure(p99, p99_target)),
             ("worst, ms", format_number(times.get_maximum())),
-            ("leaked", format!("{leaked_percent:.2}%")),
+            (
+                "leaked, %",
+                format_figure(leaked_percent, self.target_leaked_percent),
+            ),
             (
                 "victim collateral",
                 format!("{:.2}%", 100.0 * get_number(run, "/collateral/victim")),
@@ -109,7 +140,7 @@ impl EarlyRoundsArguments {
             .iter()
             .zip(self.runner.run_scenarios(&scenarios, report)?)
         {
-            case.add_row(report, &run);
+            case.add_row(report, &self.runner, &run);
         }
         Ok(())
     }

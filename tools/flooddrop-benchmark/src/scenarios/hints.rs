@@ -8,8 +8,10 @@ use serde_json::Value;
 use super::cases::BASELINE_S;
 use super::runner::{BenchmarkScenario, FLEET_THINNING, Runner, get_number};
 use crate::flows::{THRESHOLD_PPS, format_flood, format_legitimate_flows, format_victim};
-use crate::report::{Report, Series, format_number};
+use crate::report::{Report, Series, format_figure, format_number};
 
+const TARGET_MEDIAN_MS: f64 = 175.0;
+const TARGET_P99_MS: f64 = 250.0;
 const SMALL_SHARE: f64 = 0.1;
 const FLOOD_DURATION_S: f64 = 1.0;
 /// It is no multiple of the interval between rounds, so the floods start at different phases.
@@ -44,8 +46,8 @@ impl HintsArguments {
             report.add_value(&format!("{}_p99", scenario.name), "ms", p99);
             report.add_row(vec![
                 ("case", scenario.name.clone()),
-                ("median, ms", format_number(median)),
-                ("p99, ms", format_number(p99)),
+                ("median, ms", format_figure(median, TARGET_MEDIAN_MS)),
+                ("p99, ms", format_figure(p99, TARGET_P99_MS)),
                 ("worst, ms", format_number(times.get_maximum())),
             ]);
         }

@@ -23,6 +23,9 @@ pub(super) struct Runner {
     /// The site exchange, instead of the default
     #[arg(long, value_parser = ["mesh", "combiner", "dual_combiner"])]
     exchange: Option<String>,
+    /// Where packets are dropped; xdp needs root
+    #[arg(long, value_parser = ["memory", "xdp"], default_value = "memory")]
+    data_plane: String,
     /// The number of fleets that run at the same time
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     jobs: u8,
@@ -58,6 +61,16 @@ pub(super) fn get_number(run: &Value, pointer: &str) -> f64 {
 }
 
 impl Runner {
+    pub(super) fn has_kernel_filter(&self) -> bool {
+        self.data_plane == "xdp"
+    }
+
+    /// Returns the name of a case's row, which differs between the data planes.
+    pub(super) fn format_row_name(&self, case_name: &str) -> String {
+        let suffix = if self.has_kernel_filter() { "_xdp" } else { "" };
+        format!("{case_name}{suffix}")
+    }
+
     /// Runs `scenarios`, `jobs` at a time, and returns their reports. A violation or an exceeded
     /// limit becomes a failure of `report`.
     pub(super) fn run_scenarios(
@@ -65,16 +78,14 @@ impl Runner {
         scenarios: &[BenchmarkScenario],
         report: &mut Report,
     ) -> anyhow::Result<Vec<Value>> {
-        let runs = self.observe_scenarios(scenarios, &[], report, |_, _| ())?;
+        let runs = self.observe_scenarios(scenarios, report, |_, _| ())?;
         Ok(runs.into_iter().map(|(run, ())| run).collect())
     }
 
-    /// Like [`Self::run_scenarios`], with further `options` for `flooddrop run`. While a scenario
-    /// runs, `observe` is called with it and its run.
+    /// Like [`Self::run_scenarios`]. While a scenario runs, `observe` is called with it and its run.
     pub(super) fn observe_scenarios<T: Send>(
         &self,
         scenarios: &[BenchmarkScenario],
-        options: &[&str],
         report: &mut Report,
         observe: impl Fn(&BenchmarkScenario, &ActiveRun) -> T + Sync,
     ) -> anyhow::Result<Vec<(Value, T)>> {
@@ -86,7 +97,7 @@ impl Runner {
         let runs = scenarios
             .par_iter()
             .with_max_len(1)
-            .map(|scenario| self.run_scenario(scenario, options, &observe));
+            .map(|scenario| self.run_scenario(scenario, &observe));
         let runs = pool.install(|| runs.collect::<anyhow::Result<Vec<_>>>())?;
         for (run, _) in &runs {
             let findings =
@@ -104,7 +115,6 @@ impl Runner {
     fn run_scenario<T>(
         &self,
         scenario: &BenchmarkScenario,
-        options: &[&str],
         observe: impl Fn(&BenchmarkScenario, &ActiveRun) -> T,
     ) -> anyhow::Result<(Value, T)> {
         eprintln!("running {} for {:.0} s", scenario.name, scenario.duration_s);
@@ -121,7 +131,7 @@ impl Runner {
             .arg(&report_path)
             .arg("--directory")
             .arg(directory.path())
-            .args(options)
+            .args(["--data-plane", &self.data_plane])
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
             .spawn()

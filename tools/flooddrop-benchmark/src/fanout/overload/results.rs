@@ -8,7 +8,7 @@ use super::Options;
 use super::analysis::{Measurements, SERVER_PERCENTS, convert_to_ms, find_maximum};
 use super::trial::Trial;
 use super::writer::{WriteKind, WriteRecord};
-use crate::report::{Report, Series};
+use crate::report::{Report, format_figure, format_number};
 
 /// A write that fails, or takes longer than this to reach 99% of the servers, is not yet normal.
 /// It is the target for urgent writes, plus what a routine write may wait for its batch and budget.
@@ -20,15 +20,37 @@ struct TrialResults<'a> {
     measurements: &'a Measurements,
     report: &'a mut Report,
     details: Vec<String>,
+    /// The longest time to reach the servers that has a target, and that target, in ms.
+    judged_time_ms: Option<[f64; 2]>,
+    /// The other figures that miss their targets.
+    misses: Vec<String>,
 }
 
 impl TrialResults<'_> {
-    /// Adds `value` to the JSON, and returns it for the table.
+    /// Like [`Self::add_value`], for a time to reach the servers.
+    fn add_time(&mut self, name: &str, value_ms: f64, target_ms: f64) -> String {
+        let is_longest = (self.judged_time_ms).is_none_or(|[longest_ms, _]| value_ms > longest_ms);
+        if target_ms != NO_TARGET && is_longest {
+            self.judged_time_ms = Some([value_ms, target_ms]);
+        }
+        self.add_value(name, "ms", value_ms, target_ms)
+    }
+
+    /// Like [`Self::add_value`], for any other figure.
     fn add_figure(&mut self, name: &str, unit: &str, value: f64, target: f64) -> String {
+        let cell = self.add_value(name, unit, value, target);
+        if value > target {
+            self.misses.push(format!("{name}: {cell} {unit}"));
+        }
+        cell
+    }
+
+    /// Adds `value` to the JSON, and returns it for the table.
+    fn add_value(&mut self, name: &str, unit: &str, value: f64, target: f64) -> String {
         let case = format!("{}_{name}", self.trial).replace('-', "_");
         self.report
             .add_value(&case, unit, (value * 1000.0).round() / 1000.0);
-        Series::from_iter([value]).format_against(target)
+        format_figure(value, target)
     }
 
     /// Formats the median, the 99th percentile and the maximum. In a trial that kills or cuts off
@@ -48,7 +70,7 @@ impl TrialResults<'_> {
         ]
         .map(|(suffix, rank, target)| {
             let value = latencies.get_quantile(rank);
-            self.add_figure(&format!("{name}_{suffix}"), "ms", value, target)
+            self.add_time(&format!("{name}_{suffix}"), value, target)
         })
         .join(" / ")
     }
@@ -66,7 +88,7 @@ impl TrialResults<'_> {
             let value =
                 arrival.map_or(f64::INFINITY, |end| convert_to_ms(end.saturating_sub(time)));
             let target = if percent == 100 { target_ms } else { NO_TARGET };
-            self.add_figure(&format!("current_{percent}_percent"), "ms", value, target)
+            self.add_time(&format!("current_{percent}_percent"), value, target)
         });
         (self.details).push(format!(
             "50 / 90 / 99 / 100% current in {} ms",
@@ -171,6 +193,8 @@ pub(super) fn add_results(
         measurements,
         report,
         details: Vec::new(),
+        judged_time_ms: None,
+        misses: Vec::new(),
     };
     let fault_times = &measurements.fault_times;
     match trial {
@@ -235,19 +259,24 @@ pub(super) fn add_results(
         ("site_cpu", "cores", usage.site_cores, NO_TARGET),
     ]
     .map(|(name, unit, value, target)| results.add_figure(name, unit, value, target));
+    let failures = results.add_failures();
+    let [time, target] = results
+        .judged_time_ms
+        .map_or_else(Default::default, |[time_ms, target_ms]| {
+            [format_figure(time_ms, target_ms), format_number(target_ms)]
+        });
+    let suffix = if options.map { "-map" } else { "" };
     let row = vec![
-        ("trial", trial.to_string()),
+        ("trial", format!("{trial}{suffix}")),
+        ("ms", time),
+        ("target", target),
+        ("other misses", results.misses.join(", ")),
         ("flood, ms: p50 / p99 / max", floods),
         ("withdrawal, ms", withdrawals),
-        (
-            "% lost: urgent / routine, 429 / 503",
-            results.add_failures(),
-        ),
+        ("% lost: urgent / routine, 429 / 503", failures),
         ("elections", elections),
-        (
-            "busiest replica: Mbit/s / packets/s",
-            format!("{mbit} / {packets}"),
-        ),
+        ("busiest replica, Mbit/s", mbit),
+        ("packets/s", packets),
         (
             "cores: that replica / sites",
             format!("{replica_cores} / {site_cores}"),
