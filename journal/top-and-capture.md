@@ -22,7 +22,7 @@ A challenge overwrites the SYN, so the tap has a second hook before it. The payl
 
 ## Time for the fleet
 
-`benchmarks/run top` at c4e5ec93, on an otherwise idle 32-core VM; [performance](../docs/performance.md#top-and-captures) has the table.
+`benchmarks/run top` at c4e5ec93, on an otherwise idle 32-core VM; [performance](../docs/performance.md#top-and-reports) has the table.
 The limit for `top` is its 1 s of measurement plus three round trips: two for TCP and TLS, and one for the request.
 
 | 300 sites of 1 server | limit, s | measured, s | the rest |

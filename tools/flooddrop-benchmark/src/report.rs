@@ -17,9 +17,9 @@ impl FromIterator<f64> for Series {
 }
 
 impl Series {
-    /// Returns infinity for an empty series.
+    /// Returns the nearest-rank quantile, or infinity for an empty series.
     pub(crate) fn get_quantile(&self, per_mille: usize) -> f64 {
-        let index = self.0.len().saturating_sub(1) * per_mille / 1000;
+        let index = (self.0.len() * per_mille).div_ceil(1000).saturating_sub(1);
         self.0.get(index).copied().unwrap_or(f64::INFINITY)
     }
 
@@ -200,7 +200,20 @@ fn format_cells<'a>(
 
 #[cfg(test)]
 mod tests {
+    use std::cmp::Ordering;
+
     use super::*;
+
+    #[test]
+    fn the_99th_percentile_of_fewer_than_100_values_is_the_worst() {
+        for (count, expected) in [(10, 10.0), (99, 99.0), (100, 99.0)] {
+            let series: Series = (1..=count).map(f64::from).collect();
+            assert_eq!(
+                series.get_quantile(990).total_cmp(&expected),
+                Ordering::Equal
+            );
+        }
+    }
 
     #[test]
     fn a_missing_time_is_the_worst_and_misses_the_target() {
