@@ -1,7 +1,7 @@
 //! Finds a flood that is too sparse for any one server to notice.
 //!
 //! At 5% of the threshold, each of 60 servers samples it once a second. So the servers count their
-//! samples that are rare or carry evidence, by kind and destination prefix, and each status query
+//! samples of unseen kinds or with evidence, by kind and destination prefix, and each status query
 //! sums the counts. A CUSUM test on the sums only selects headers to share: an alarm costs bytes
 //! and mining time, never a wrong rule.
 
@@ -51,10 +51,10 @@ impl RareSketch {
         }
     }
 
-    /// Counts `header` if it `is_rare` or has evidence. Returns whether it should be shared.
-    pub(crate) fn add_header(&mut self, header: &PacketHeader, is_rare: bool) -> bool {
+    /// Counts `header` if it `is_unseen` or has evidence. Returns whether it should be shared.
+    pub(crate) fn add_header(&mut self, header: &PacketHeader, is_unseen: bool) -> bool {
         let has_evidence = has_flood_evidence(header);
-        if !(is_rare || has_evidence) {
+        if !(is_unseen || has_evidence) {
             return false;
         }
         let kind = u64::from(get_class(header)) << 16
@@ -97,10 +97,15 @@ impl RareSketch {
             return;
         }
         self.interval_count = (self.interval_count + 1).min(MEAN_INTERVAL_COUNT);
+        // All counts fall when servers stop or the baseline grows, and the means follow only slowly.
+        let total_rate: f64 = self.buckets.iter().map(|bucket| bucket.mean_rate).sum();
+        let total_count: f64 = sums.iter().copied().map(f64::from).sum();
+        let effective_interval_s = interval_s.min(total_count / total_rate);
         for (index, bucket) in self.buckets.iter_mut().enumerate() {
             let count = f64::from(sums.get(index).copied().unwrap_or(0));
             if self.interval_count > WARM_UP_INTERVAL_COUNT {
-                let tolerated_count = TOLERATED_RATIO * bucket.mean_rate * interval_s + SLACK_COUNT;
+                let tolerated_count =
+                    TOLERATED_RATIO * bucket.mean_rate * effective_interval_s + SLACK_COUNT;
                 bucket.score = (bucket.score + count - tolerated_count).clamp(0.0, MAX_SCORE);
             }
             let divisor = if bucket.score < ALARM_SCORE {
@@ -144,5 +149,20 @@ mod tests {
             let counts = sketch.take_counts(now);
             sketch.update_scores(&counts);
         }
+    }
+
+    #[test]
+    fn flood_stands_out_after_all_counts_have_fallen() {
+        let mut sketch = RareSketch::new();
+        let mut now = MonotonicTime::ZERO;
+        for index in 0..52 {
+            let mut sums = [if index < 50 { 60 } else { 30 }; BUCKET_COUNT];
+            sums[0] = 60;
+            now += Duration::from_millis(400);
+            sketch.take_counts(now);
+            sketch.update_scores(&sums);
+        }
+        let alarms = sketch.buckets.map(|bucket| bucket.score >= ALARM_SCORE);
+        assert!(alarms[0] && !alarms[1..].contains(&true));
     }
 }

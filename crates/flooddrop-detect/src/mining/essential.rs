@@ -331,6 +331,18 @@ mod tests {
     }
 
     #[test]
+    fn small_sample_of_random_icmp_codes_keeps_the_lowest_codes() {
+        let mut flood = draw_headers(30, "protocol = 'icmp'; icmp_type = '0-255'");
+        for (header, index) in flood.iter_mut().zip(0..) {
+            header.dst_port = 45 + 7 * index;
+        }
+        let shapes = vec!["protocol=icmp".parse().unwrap()];
+        let parts = exclude_essential_traffic(shapes, &borrow_headers(&flood));
+        let expected = "protocol=icmp icmp_code=0-3, protocol=icmp icmp_code=5-255";
+        assert_eq!(parts.iter().join(", "), expected);
+    }
+
+    #[test]
     fn path_mtu_messages_are_excluded_unless_they_are_the_flood() {
         for (fields, shape, expected) in [
             (

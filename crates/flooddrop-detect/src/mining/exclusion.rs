@@ -125,7 +125,13 @@ impl FloodDistribution {
 
     pub(super) fn from_field(field: Field, flood: &Headers) -> Self {
         let dimension = Dimension::Field(field);
-        Self::new(dimension, flood, &Match::default(), flood[0].family())
+        let mut distribution = Self::new(dimension, flood, &Match::default(), flood[0].family());
+        // Three values of a random byte are over 1% of a flood, which no later round may sample.
+        if field.max_value() <= u8::MAX.into() {
+            let ((low, high), gap) = (distribution.hull, distribution.get_max_gap_width());
+            distribution.hull = (low.saturating_sub(gap), (high + gap).min(u8::MAX.into()));
+        }
+        distribution
     }
 
     /// Returns the parts of `shapes` outside `bounds`, without new ones that hold almost none of the flood.
