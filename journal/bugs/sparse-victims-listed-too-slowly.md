@@ -6,3 +6,6 @@
 - **Fix.** At under about 1,200 headers a second, a harmless match that has reached a whole prefix is listed only with three times the time to spare.
 - **Limits.** Those 8 seeds pass, and 15 of 16 of the test's file. A match that a service could also send is listed as before.
 - **Test.** `scattered_victims_with_one_sample_a_second_are_dropped_in_time`.
+
+**Second fix.** Seeds 53, 95 and 179 still failed, with matches that a service could send. At such a low rate, a vector is now credited only with its own share of the headers, and its victims are counted
+as a whole: the sample's chance clusters had each seemed easy to list. 19 of 20 seeds of the first two files pass. The other is split into parts before that test, and its last part has too few headers.

@@ -197,6 +197,7 @@ impl<'a> MiningSnapshot<'a> {
             latest_headers: latest.map(|sample| &sample.header).collect(),
             now,
             headers_per_s: f64::INFINITY,
+            passing_count: 0,
             shard: Shard::default(),
             is_overdue: false,
         }
@@ -350,6 +351,7 @@ impl<'a> MiningSnapshot<'a> {
         let waiting = uncovered.filter(|mined| now - mined.time >= MAX_WAIT);
         let miner = Miner {
             headers_per_s: self.measure_header_rate(&collected),
+            passing_count: passing.len(),
             shard,
             is_overdue: expects_floods && waiting.count() >= OVERDUE_HEADER_COUNT,
             ..self.build_miner(&baseline)

@@ -9,7 +9,7 @@ use flooddrop_core::{Match, MonotonicTime, Prefix};
 use itertools::Itertools;
 
 use super::Miner;
-use super::specificity::{EIGHTH_BITS, has_victim_in_each_part};
+use super::specificity::{EIGHTH_BITS, QUARTER_BITS, has_victim_in_each_part};
 use crate::candidate::{Candidate, MAX_RULES_PER_CANDIDATE};
 use crate::memory::RememberedVector;
 use crate::parameters::PARAMETERS;
@@ -189,19 +189,36 @@ fn select_hosts(hosts: &[Prefix], prefix: Prefix) -> &[Prefix] {
     &rest[..rest.partition_point(|host| prefix.covers(host))]
 }
 
+/// Returns the number of destinations that `headers_per_s` show in time.
+fn count_listable(headers_per_s: f64) -> f64 {
+    (MAX_LISTED_COUNT as f64).min(headers_per_s * MAX_LISTING_DURATION_S / HEADERS_PER_DESTINATION)
+}
+
 impl Miner<'_> {
-    /// Returns whether the site can sample `destination_count` destinations in time. Otherwise only a
-    /// wider rule keeps the promise to drop the flood, which comes before all limits on collateral.
-    fn can_list(&self, destination_count: f64) -> bool {
-        let header_count = self.headers_per_s * MAX_LISTING_DURATION_S;
-        destination_count <= (MAX_LISTED_COUNT as f64).min(header_count / HEADERS_PER_DESTINATION)
+    /// Returns whether the site shares every passing header, so that no flood gets more of them once
+    /// the others have rules.
+    fn lacks_headers(&self) -> bool {
+        count_listable(self.headers_per_s) < MAX_QUICKLY_LISTED_COUNT
+    }
+
+    /// Returns whether the site can sample `destination_count` destinations in time, of which `hosts` is
+    /// a sample. Otherwise only a wider rule keeps the promise to drop the flood, which comes before all
+    /// limits on collateral.
+    fn can_list(&self, destination_count: f64, hosts: &[Prefix]) -> bool {
+        let share = if self.lacks_headers() {
+            (hosts.len() as f64 / self.passing_count as f64).min(1.0)
+        } else {
+            1.0
+        };
+        destination_count <= count_listable(self.headers_per_s * share)
     }
 
     /// Returns whether `hosts` are spread too thinly over several protected `parts` to list those.
     fn is_thinly_spread(&self, parts: &[Prefix], hosts: &[Prefix]) -> bool {
         let find_part = |host: &Prefix| parts.partition_point(|part| part <= host);
         let population = Frequencies::new(hosts.iter().map(find_part)).estimate_population(0.0);
-        parts.len() <= MAX_SPREAD_PREFIX_COUNT && !self.can_list(population.min(parts.len() as f64))
+        parts.len() <= MAX_SPREAD_PREFIX_COUNT
+            && !self.can_list(population.min(parts.len() as f64), hosts)
     }
 
     /// Returns whether `flood` has so many `hosts` throughout `prefix` that a list would be late, or leak
@@ -214,8 +231,8 @@ impl Miner<'_> {
         flood: &Headers,
     ) -> bool {
         let blocks = Frequencies::new(hosts.iter().map(|host| get_block(*host)));
-        let is_slow = !self.can_list(MAX_QUICKLY_LISTED_COUNT)
-            && !self.can_list(SLOW_LISTING_MARGIN * blocks.estimate_population(0.0));
+        let is_slow = self.lacks_headers()
+            && !self.can_list(SLOW_LISTING_MARGIN * blocks.estimate_population(0.0), hosts);
         (is_slow || blocks.estimate_min_population() > MAX_QUICKLY_LISTED_COUNT)
             && self.protected.is_undivided(prefix)
             && has_victim_in_each_part(prefix, EIGHTH_BITS, hosts)
@@ -268,6 +285,21 @@ impl Miner<'_> {
         (self.extend_list(vector, &hosts)).filter(|destinations| !destinations.is_empty())
     }
 
+    /// Returns the prefix around `cover`, if its `hosts` are each sampled too seldom to be listed. The
+    /// parts of `cover` are then accidents of the sample, and each alone would seem easy to list.
+    fn cover_sparse_victims(&self, cover: &PrefixSet, hosts: &[Prefix]) -> Option<Prefix> {
+        let prefix = cover.get_covering_prefix()?;
+        let hosts = select_hosts(hosts, prefix);
+        let blocks = Frequencies::new(hosts.iter().map(|host| get_block(*host)));
+        (self.lacks_headers()
+            && 2.0 * blocks.distinct_count > blocks.header_count
+            && estimate_density(prefix, &blocks) == Density::Sparse
+            && !self.can_list(blocks.estimate_population(0.0), hosts)
+            && has_victim_in_each_part(prefix, QUARTER_BITS, hosts)
+            && self.protected.is_undivided(prefix))
+        .then_some(prefix)
+    }
+
     /// Returns the protected parts of `cover` that `flood` has reached, or `None` if that takes more headers.
     pub(super) fn confine_cover(
         &self,
@@ -281,6 +313,9 @@ impl Miner<'_> {
             return Some(destinations);
         }
         let hosts = sort_hosts(flood);
+        if let Some(prefix) = self.cover_sparse_victims(cover, &hosts) {
+            return Some(vec![prefix].into());
+        }
         let (mut prefixes, mut scattered, mut undecided_count) = (Vec::new(), Vec::new(), 0);
         for prefix in cover.iter() {
             let parts = self.protected.intersect_prefix(*prefix).collect_vec();
@@ -306,17 +341,17 @@ impl Miner<'_> {
                     }
                     Density::Sparse
                         if can_grow
-                            && self.can_list(blocks.estimate_population(0.0))
+                            && self.can_list(blocks.estimate_population(0.0), inside)
                             && may_have_hot_spots(inside, &blocks) =>
                     {
                         undecided_count += inside.len();
                     }
-                    Density::Sparse if self.can_list(blocks.estimate_population(0.0)) => {
+                    Density::Sparse if self.can_list(blocks.estimate_population(0.0), inside) => {
                         scattered.extend(inside);
                     }
                     // The estimate may be too high by chance.
                     Density::Sparse
-                        if can_grow && self.can_list(blocks.estimate_population(-2.0)) =>
+                        if can_grow && self.can_list(blocks.estimate_population(-2.0), inside) =>
                     {
                         undecided_count += inside.len();
                     }

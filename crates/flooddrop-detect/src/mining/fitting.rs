@@ -13,7 +13,8 @@ use super::essential::{
     exclude_essential_traffic, exclude_padded_message, exclude_service_ports,
 };
 use super::exclusion::exclude_services;
-use super::shape::{Margin, add_ranges, list_flag_groups, list_partitions, restrict_initial_ttl};
+use super::flag_groups::list_flag_groups;
+use super::shape::{Margin, add_ranges, list_partitions, restrict_initial_ttl};
 use crate::candidate::Selector;
 use crate::dimension::Dimension;
 use crate::parameters::PARAMETERS;
@@ -172,15 +173,11 @@ impl Fitter<'_> {
 
     /// Returns the best draft for `wide` that names no sources.
     fn select_draft(&self, wide: &Match) -> Draft {
-        if let Some(groups) = list_flag_groups(wide, self.flood) {
-            // Later rounds add the groups that had too few headers.
-            let draft = self.measure_draft(groups, &self.at_victim);
-            if draft.collateral_count == 0 {
-                return Draft {
-                    is_separating: true,
-                    ..draft
-                };
-            }
+        if let Some(groups) = list_flag_groups(wide, self.flood, &self.at_victim) {
+            return Draft {
+                is_separating: true,
+                ..self.measure_draft(groups, &[])
+            };
         }
         let mut drafts = vec![self.cut_services(wide)];
         if drafts[0].is_simple() && drafts[0].collateral_count == 0 {
@@ -334,6 +331,23 @@ pub(super) fn cover_sources(flood: &Headers) -> Option<PrefixSet> {
     .then_some(sources)
 }
 
+/// Removes from `sources` the networks that sent `legitimate` samples, if most of `flood` comes from
+/// named hosts. Such a network is probably further hosts, which are named once they repeat.
+fn remove_client_networks(sources: PrefixSet, flood: &Headers, legitimate: &Headers) -> PrefixSet {
+    let find_source = |header: &PacketHeader| {
+        Some(sources[sources.find_address(header.family(), header.src_addr)?])
+    };
+    let is_host = |source: &Prefix| source.length() == source.family().bit_count();
+    let is_from_host = |header: &PacketHeader| find_source(header).is_some_and(|it| is_host(&it));
+    if get_percent(flood, is_from_host) <= PARAMETERS.majority_percent {
+        return sources;
+    }
+    let used: BTreeSet<_> = legitimate.iter().filter_map(|it| find_source(it)).collect();
+    (sources.iter().copied())
+        .filter(|source| is_host(source) || !used.contains(source))
+        .collect()
+}
+
 /// Removes from `sources` the hosts that sent `legitimate` samples. If they are over a quarter of the
 /// sources and have a real part in `flood`, those samples are its own beginning, and none is removed.
 pub(super) fn remove_known_clients(
@@ -341,6 +355,7 @@ pub(super) fn remove_known_clients(
     flood: &Headers,
     legitimate: &Headers,
 ) -> PrefixSet {
+    let sources = remove_client_networks(sources, flood, legitimate);
     let get_named_host = |header: &&PacketHeader| {
         let source = sources[sources.find_address(header.family(), header.src_addr)?];
         (source.length() == source.family().bit_count()).then_some(source)
@@ -434,6 +449,26 @@ mod tests {
             .join(" | ")
             .replace("protocol=tcp ", "");
         format!("{} sources: {shapes}", selector.sources.len())
+    }
+
+    #[test]
+    fn network_with_clients_is_not_named_beside_a_list_of_hosts() {
+        let draw_from = |(count, source)| {
+            draw_headers(count, &format!("protocol = 'udp'; src_addr = '{source}'"))
+        };
+        let named = ["81.0.0.0/8", "82.0.0.0/8", "141.0.0.1"].map(|text| text.parse().unwrap());
+        let clients = draw_from((5, "81.0.0.0/8"));
+        for (host_count, expected) in [(100, &named[1..]), (10, &named[..])] {
+            let parts = [
+                (20, "81.0.0.0/8"),
+                (20, "82.0.0.0/8"),
+                (host_count, "141.0.0.1"),
+            ];
+            let flood = parts.map(draw_from).concat();
+            let [flood, clients] = [&flood, &clients].map(|headers| borrow_headers(headers));
+            let sources = remove_known_clients(named.to_vec().into(), &flood, &clients);
+            assert_eq!(sources[..], *expected);
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod destinations;
 mod essential;
 mod exclusion;
 mod fitting;
+mod flag_groups;
 mod import;
 mod prediction;
 mod recall;
@@ -64,6 +65,8 @@ pub(crate) struct Miner<'a> {
     pub(crate) now: MonotonicTime,
     /// The rate at which the site's miners get passing headers.
     pub(crate) headers_per_s: f64,
+    /// The number of passing headers that are mined.
+    pub(crate) passing_count: usize,
     pub(crate) shard: Shard,
     /// Whether floods have waited so long for enough headers of their own that they get common rules.
     pub(crate) is_overdue: bool,

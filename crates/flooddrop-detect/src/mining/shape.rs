@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use flooddrop_core::tcp_flags::{ACK, FIN, RST};
 use flooddrop_core::{
     Connection, ConnectionSet, Field, Fragment, Match, PacketHeader, TcpFlagsMatch, ValueRange,
     protocol,
@@ -28,7 +27,7 @@ pub(super) const ORDERED_FIELDS: [Field; 6] = [
 ];
 
 /// Adds to `shape` the fields that are the same in `min_percent` of `headers`, and their constant flags.
-fn add_constants(mut shape: Match, headers: &Headers, min_percent: u64) -> Match {
+pub(super) fn add_constants(mut shape: Match, headers: &Headers, min_percent: u64) -> Match {
     for field in Field::ALL {
         if let Some((count, value)) = find_mode(Dimension::Field(field).iter_values(headers))
             && count as u64 * 100 >= headers.len() as u64 * min_percent
@@ -49,7 +48,7 @@ fn add_constants(mut shape: Match, headers: &Headers, min_percent: u64) -> Match
     shape
 }
 
-fn get_known_flags(header: &PacketHeader) -> Option<u8> {
+pub(super) fn get_known_flags(header: &PacketHeader) -> Option<u8> {
     (header.get_tcp_flags()).filter(|_| !header.has_unknown_tcp_flags())
 }
 
@@ -349,38 +348,6 @@ pub(super) fn list_partitions<'a>(
         .filter_map(divide_flood)
         .sorted_by_key(Vec::len)
         .collect()
-}
-
-/// Returns one match for each combination of TCP flags in `flood`, if `shape` would match FINs or resets
-/// and the combinations have constants of their own. They are then separate floods, whose common
-/// match is far wider than any of them. Clients send such segments after their sockets are gone, too
-/// seldom to be sampled before a crowd.
-pub(super) fn list_flag_groups(shape: &Match, flood: &Headers) -> Option<Vec<Match>> {
-    let matches_closing = [FIN | ACK, RST, RST | ACK]
-        .into_iter()
-        .any(|closing| shape.tcp_flags.is_none_or(|flags| flags.matches(closing)));
-    if !matches_closing || flood.iter().any(|header| get_known_flags(header).is_none()) {
-        return None;
-    }
-    let min_percent = PARAMETERS.mining.flag_group_percent;
-    let sorted = (flood.iter().copied())
-        .sorted_by_key(|header| header.tcp_flags)
-        .collect_vec();
-    let groups = (sorted.chunk_by(|left, right| left.tcp_flags == right.tcp_flags))
-        .filter(|group| group.len() >= PARAMETERS.mining.min_flag_group_count)
-        .collect_vec();
-    let listed_count: usize = groups.iter().map(|group| group.len()).sum();
-    let parts = (groups.iter())
-        .map(|group| add_constants(shape.clone(), group, min_percent))
-        .collect_vec();
-    let has_own_constants = [Field::Length, Field::TcpWindow].into_iter().any(|field| {
-        let get_constant = |part: &Match| part.get_range(field).filter(|range| range.is_exact());
-        !parts.iter().filter_map(get_constant).all_equal()
-    });
-    (has_own_constants
-        && parts.len() <= PARAMETERS.mining.max_listed_value_count
-        && listed_count as u64 * 100 >= flood.len() as u64 * min_percent)
-        .then_some(parts)
 }
 
 /// Removes the destination port from a list of TCP windows if other `shared` headers have those windows

@@ -3,11 +3,19 @@
 define_parameters! {
     /// See [`Parameters`](super::Parameters) for the units.
     MiningParameters {
+        // Remembered vectors.
+        /// The points that a whole vector needs at a further victim of a remembered flood.
+        recalled_points: i32 = 8,
+
         // Shapes.
         /// The headers with one combination of TCP flags that suffice to show its constants.
         min_flag_group_count: usize = 5,
-        /// The share of a flood, or of one such group, that a list or a constant must cover.
+        /// The share of one such group that a constant must cover.
         flag_group_percent: u64 = 85,
+        /// The share of a flood that the list of such groups must cover. The rest may be a crowd's.
+        flag_list_percent: u64 = 75,
+        /// The part of a flood from which FINs or resets without a constant window are listed.
+        closing_group_divisor: usize = 10,
         /// The most values of a field that get a rule each.
         max_listed_value_count: usize = 16,
         /// Lengths within this span are treated as a constant.
