@@ -146,9 +146,56 @@ fn scattered_victims_with_one_sample_a_second_are_dropped_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "Collateral")]
-fn known_bug_rules_for_eight_tcp_vectors_always_spare_the_closing_segments_of_a_crowd() {
+fn weakly_scored_flood_is_recalled_at_its_next_victims() {
+    let output = run_evaluation("files tests/many-victims/weakly-scored-hops.toml --json");
+    let run: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let leaked_fraction = run["report"]["leaked_fraction"].as_f64().unwrap();
+    assert!(
+        leaked_fraction < 0.15,
+        "leaked_fraction is {leaked_fraction}"
+    );
+}
+
+#[test]
+fn rules_for_eight_tcp_vectors_always_spare_the_closing_segments_of_a_crowd() {
     assert_case_passes(
         "files tests/scenarios/closing-segments-of-a-crowd.toml --seed 22 --count 3",
     );
+}
+
+#[test]
+fn sparse_victims_of_a_flood_that_a_service_could_send_are_dropped_in_time() {
+    assert_case_passes("files tests/many-victims/sparse-udp-victims.toml --seed 2");
+}
+
+#[test]
+#[should_panic(expected = "NoFalseRule")]
+fn known_bug_bursts_of_pings_get_no_rule() {
+    assert_case_passes("files tests/known-bugs/bursts-of-pings.toml");
+}
+
+#[test]
+#[should_panic(expected = "NoFalseRule")]
+fn known_bug_keepalive_probes_of_a_crowd_get_no_rule() {
+    assert_case_passes("files tests/known-bugs/keepalive-probes.toml");
+}
+
+#[test]
+#[should_panic(expected = "Deadline")]
+fn known_bug_tcp_vectors_beside_a_crowd_are_dropped_without_connection_state() {
+    assert_case_passes(
+        "files tests/scenarios/closing-segments-of-a-crowd.toml --without-connection",
+    );
+}
+
+#[test]
+#[should_panic(expected = "Deadline")]
+fn known_bug_few_bots_below_every_sites_threshold_are_dropped() {
+    assert_case_passes("files tests/known-bugs/few-bots-below-every-threshold.toml");
+}
+
+#[test]
+#[should_panic(expected = "Speed")]
+fn known_bug_gre_at_thousands_of_scattered_addresses_is_dropped_in_250_ms() {
+    assert_case_passes("files tests/known-bugs/gre-at-scattered-addresses.toml --seed 3");
 }

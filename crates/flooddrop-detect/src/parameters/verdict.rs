@@ -12,6 +12,8 @@ define_parameters! {
         max_counting_delay_ms: u64 = 200,
         /// A change in handshakes is measurable if their normal rate is less than this part of the excess.
         measurable_handshake_divisor: u64 = 200,
+        /// A crowd sends at most this many closing segments without a connection for each SYN.
+        closings_per_handshake: u64 = 4,
         /// Without a baseline, a vector has an onset if it is younger than this share of the site's samples.
         onset_age_permille: u64 = 875,
         /// ICMP messages are usual if the baseline has this many more of them than of others of their type.

@@ -2,11 +2,13 @@
 
 mod past;
 
-use flooddrop_core::Field;
+use flooddrop_core::tcp_flags::ACK;
+use flooddrop_core::{Field, PacketHeader};
 
 use super::{CountedCandidate, find_onset};
 use crate::history::{MIN_BASELINE_MS, SEGMENT_COUNT, SegmentCounts};
 use crate::parameters::PARAMETERS;
+use crate::protocols::PacketKind;
 use crate::recent::{RETAINED_WINDOW, SECOND_WINDOW, WINDOWS_MS, WindowRates};
 use crate::score::{MixClass, Score, Signal, Veto};
 use crate::volume::scale_count;
@@ -94,6 +96,24 @@ impl CountedCandidate<'_> {
         )
     }
 
+    /// Returns whether the vector consists of closing segments that far outnumber the handshakes of a
+    /// growing service. A client sends one for each connection, but a reset without a window for each
+    /// late segment.
+    fn closes_more_than_crowd_opens(&self) -> bool {
+        let (counts, ratios) = (self.counts, &PARAMETERS.verdict);
+        let window = self.find_onset_window().unwrap_or(SECOND_WINDOW);
+        let normal_pps = self.get_normal_pps(&counts.service_baseline, self.baseline_end);
+        let is_closing = |header: &PacketHeader| match PacketKind::from_header(header) {
+            PacketKind::Reset => header.tcp_flags & ACK != 0 && header.tcp_window != 0,
+            kind => kind == PacketKind::Fin,
+        };
+        self.candidate.example_headers.iter().all(is_closing)
+            && counts.service.0[window].packets / ratios.rise_ratio > normal_pps
+            && self.get_excess(window).packets / ratios.closings_per_handshake
+                > counts.handshakes.0[window].packets
+            && counts.handshakes.0[window].sample_count > 0
+    }
+
     /// Returns whether the baseline has the match, and explains most of its rate.
     pub(crate) fn has_normal_rate(&self) -> bool {
         self.sum_baseline(&self.counts.matched_baseline) >= PARAMETERS.min_reference_count as u64
@@ -122,8 +142,9 @@ impl CountedCandidate<'_> {
             score.get_strength(Signal::SeparateSenders),
         );
         // A client's last packets may arrive after its connection has closed.
-        if self.candidate.mix_class == MixClass::Control
-            || score.get_strength(Signal::OneSided) == 100
+        if (self.candidate.mix_class == MixClass::Control
+            || score.get_strength(Signal::OneSided) == 100)
+            && !self.closes_more_than_crowd_opens()
         {
             score.weaken_signal(Signal::NoConnection, score.get_strength(Signal::MixChange));
         }
