@@ -30,6 +30,12 @@ impl SnapshotRules {
         Self(self.0, sets)
     }
 
+    /// Returns a snapshot of `entries`, with the same sets.
+    #[must_use]
+    pub fn with_rules(&self, entries: impl Iterator<Item = EnforcedRule>) -> Self {
+        entries.collect::<Self>().with_sets(self.1.clone())
+    }
+
     /// Returns the number of rules.
     pub fn len(&self) -> usize {
         self.0.0.len()

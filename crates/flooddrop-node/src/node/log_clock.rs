@@ -107,7 +107,7 @@ fn shift_event_expiries(events: &mut [Event], offset_ms: u64) {
                     shift_rule(&mut entry.rule);
                     entry
                 };
-                *rules = rules.iter().map(shift_entry).collect();
+                *rules = rules.with_rules(rules.iter().map(shift_entry));
             }
             EventKind::Policy(change) => match &mut **change {
                 PolicyChange::RuleMode(entry) => shift_rule(&mut entry.rule),
@@ -125,4 +125,31 @@ fn shift_event_expiries(events: &mut [Event], offset_ms: u64) {
 pub(super) fn shift_expiry(rule: &EncodedRule, offset_ms: u64) -> EncodedRule {
     let shifted = (offset_ms > 0).then(|| rule.with_later_expiry(offset_ms));
     shifted.flatten().unwrap_or_else(|| rule.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use flooddrop_core::source_set::{SourceSet, SourceSets};
+
+    use super::*;
+    use crate::SnapshotRules;
+
+    #[test]
+    fn snapshot_keeps_its_sets_after_an_outage_of_the_log() {
+        let set = Arc::new(SourceSet::from_ranges(vec!["192.0.2.9".parse().unwrap()]));
+        let sets = SourceSets::from([("scanners".into(), set)]);
+        let snapshot = Event {
+            revision: None,
+            kind: EventKind::Snapshot {
+                rules: SnapshotRules::default().with_sets(sets),
+                modes: Box::default(),
+                clock_offset_ms: 8000,
+            },
+        };
+        let mut events = [snapshot.clone()];
+        shift_event_expiries(&mut events, 8000);
+        assert_eq!(events, [snapshot]);
+    }
 }

@@ -52,7 +52,7 @@ pub(super) fn apply_snapshot(
     if let EventKind::Snapshot { rules, .. } = &mut snapshot.kind
         && !local_events.is_empty()
     {
-        *rules = apply_to_list(rules, local_events).collect();
+        *rules = rules.with_rules(apply_to_list(rules, local_events));
     }
 }
 
