@@ -1,16 +1,21 @@
 //! What the last merged round says about the site.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flooddrop_core::{Admission, Endpoint, MonotonicTime, ServerId};
+use flooddrop_site::Site;
 
 use crate::SiteStatus;
-use crate::summary::ControlSummary;
+use crate::summary::{ControlSummary, SiteSummary};
 
 /// These take a quiet site less than the shortest suspension that a server corrects its clock for.
 const MAX_MISSED_ROUNDS: u64 = 7;
 /// Longer than any change of aggregators.
 const MAX_AGGREGATOR_OUTAGE: Duration = Duration::from_secs(10);
+/// One round of a quiet site, or at least two of a busy one. It is over before a paused relay's
+/// connection counts as silent.
+const ABSENCE_TIMEOUT: Duration = Duration::from_millis(150);
 
 #[derive(Debug, Default)]
 pub(crate) struct SiteView {
@@ -46,6 +51,20 @@ impl SiteView {
         let outage_start = self.aggregator_outage.map_or(now, |(start, _)| start);
         self.aggregator_outage = (!control.has_aggregator).then_some((outage_start, now));
         self.control = control;
+    }
+
+    /// Returns the members that `site` has not heard as of the round that has just ended. There are
+    /// none unless it has heard a majority, since the fault is otherwise likely this server's.
+    pub(crate) fn find_absent_peers(&self, site: &Site<SiteSummary>) -> BTreeSet<ServerId> {
+        if self.status.contributor_count == self.status.member_count {
+            return BTreeSet::new();
+        }
+        let heard = BTreeSet::from_iter(site.list_recent_members(ABSENCE_TIMEOUT));
+        let has_majority = 2 * heard.len() > self.members.len();
+        let members = self.members.iter().map(|member| member.identity.server);
+        members
+            .filter(|server| has_majority && !heard.contains(server))
+            .collect()
     }
 
     pub(crate) fn lacks_aggregator(&self) -> bool {

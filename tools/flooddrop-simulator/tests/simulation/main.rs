@@ -13,6 +13,7 @@ mod operator_reports;
 mod overload;
 mod overrides;
 mod partial_faults;
+mod paused_relays;
 mod publishing;
 mod rounds;
 mod rule_scope;

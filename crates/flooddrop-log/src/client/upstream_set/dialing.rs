@@ -36,8 +36,7 @@ impl UpstreamSet {
     ) {
         self.topology.set_logged_replicas(state.replicas());
         let isolation = self.update_isolation(now);
-        let is_relay_silent = (self.upstreams.iter())
-            .any(|peer| peer.is_peer() && peer.is_subscribed() && !peer.is_live());
+        let is_relay_silent = self.is_relay_silent();
         let mut peers: Vec<_> = self
             .topology
             .iter_peers(self.has_relay(), isolation)
@@ -47,13 +46,19 @@ impl UpstreamSet {
             self.dial_endpoint(now, peer, RECONNECT_TIMEOUT);
         }
         let mut sources = Vec::new();
-        if self.is_relay() || self.topology.needs_sources(is_relay_silent, isolation) {
+        // Its WAN handshakes overlap the timeout of a paused relay.
+        let is_next_relay = self.trusts_absences() && self.topology.is_first_present();
+        if self.is_relay()
+            || is_next_relay
+            || self.topology.needs_sources(is_relay_silent, isolation)
+        {
             sources = self.list_required_hubs(now, state, demand);
             sources.extend(self.topology.replicas());
         }
         let source_count = sources.len();
         let due_sources = self.list_due(now, state, sources);
         if self.is_relay()
+            || is_next_relay
             || self.topology.is_first()
             || is_relay_silent
             || !isolation.is_zero() && isolation < INITIAL_ISOLATION_DURATION

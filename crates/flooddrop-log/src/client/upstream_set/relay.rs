@@ -84,6 +84,30 @@ impl UpstreamSet {
         (is_usable && status.has_source).then_some(status)
     }
 
+    /// Returns whether a peer that this server streams from has stopped sending.
+    pub(super) fn is_relay_silent(&self) -> bool {
+        (self.upstreams.iter())
+            .any(|peer| peer.is_peer() && peer.is_subscribed() && !peer.is_live())
+    }
+
+    /// On a host that lacks CPU time, running servers miss rounds too, and would cause needless
+    /// handshakes.
+    pub(super) fn trusts_absences(&self) -> bool {
+        self.monitor.timeout_extension < SILENCE_TIMEOUT
+    }
+
+    /// While the relay is silent, stops waiting for the peers that miss the site's rounds.
+    pub(super) fn skip_absent_peers(&mut self) {
+        if self.is_relay_silent() && self.trusts_absences() {
+            let servers = self.topology.skip_absent_peers();
+            for peer in &mut self.upstreams {
+                if peer.is_peer() && servers.contains(&peer.endpoint.identity.server) {
+                    peer.record_silence();
+                }
+            }
+        }
+    }
+
     fn precedes_self(&self, peer: &Upstream) -> bool {
         self.topology.precedes_self(peer.endpoint.identity.server)
     }
