@@ -38,6 +38,16 @@ pub(crate) fn format_quantity(value: &Value) -> String {
     value.as_f64().map(format_count).unwrap_or_default()
 }
 
+pub(crate) fn format_bit_rate(bps: &Value) -> String {
+    format!("{}bit/s", format_quantity(bps))
+}
+
+/// Returns whether the server that reports `status` has changes that the log has lost.
+pub(crate) fn is_diverged(status: &Value) -> bool {
+    let mut alerts = get_items(&status["alerts"]).iter();
+    alerts.any(|alert| alert["code"] == "log_diverged")
+}
+
 pub(crate) fn format_field_value(name: &str, value: &Value) -> String {
     match value.as_u64() {
         Some(bytes) if name == "payload_prefix" => format!("{bytes:#010x}"),
@@ -183,9 +193,9 @@ pub(crate) fn list_evidence_properties(evidence: &Value) -> Vec<(&'static str, S
         (
             "Traffic",
             format!(
-                "{} pps, {} bit/s to {} at detection",
+                "{} pps, {} to {} at detection",
                 get_quantity("rate_pps"),
-                get_quantity("rate_bps"),
+                format_bit_rate(&evidence["rate_bps"]),
                 format_text(&evidence["victim"])
             ),
         ),
@@ -242,5 +252,12 @@ mod tests {
         let properties = list_evidence_properties(&evidence);
         let collateral = properties.iter().find(|(name, _)| *name == "Collateral");
         assert!(collateral.unwrap().1.starts_with("every new client"));
+    }
+
+    #[test]
+    fn evidence_spells_a_bit_rate_as_the_webhook_does() {
+        let evidence = serde_json::json!({"rate_pps": 2000, "rate_bps": 26_500_000});
+        let (_, traffic) = &list_evidence_properties(&evidence)[0];
+        assert!(traffic.contains(" 26.5Mbit/s "), "{traffic}");
     }
 }

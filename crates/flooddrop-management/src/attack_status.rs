@@ -37,6 +37,8 @@ pub(crate) struct Circumstances {
     pub(crate) is_victim_observed: bool,
     /// Whether the allowlist now matches most of its example headers.
     pub(crate) is_allowlisted: bool,
+    /// Whether the attack has a match that is not suppressed.
+    pub(crate) has_rules: bool,
     pub(crate) has_data_plane: bool,
     pub(crate) saturation: Saturation,
     /// Whether this is the detector's last report.
@@ -91,8 +93,12 @@ pub(crate) fn derive_current_status(
         _ if conditions.is_dropping_disabled => Observed,
         _ => measured,
     };
-    let is_drop_intended = matches!(status, Mitigated | RateLimited)
-        || status == Observed && !circumstances.is_victim_observed;
+    let is_drop_intended = match status {
+        Mitigated | RateLimited => true,
+        Observed => !circumstances.is_victim_observed,
+        Unmitigated => circumstances.has_rules && !circumstances.is_victim_observed,
+        _ => false,
+    };
     match status {
         _ if is_drop_intended && !circumstances.has_data_plane => (Unmitigated, true),
         Mitigated | RateLimited if circumstances.saturation.is_significant() => (Saturated, false),
@@ -261,6 +267,28 @@ mod tests {
                 (it.has_data_plane, it.is_victim_observed) = (false, is_observed);
             });
             assert_eq!(status, expected);
+        }
+    }
+
+    #[test]
+    fn missing_data_plane_is_the_cause_even_if_the_rules_match_only_a_part() {
+        for (has_rules, has_data_plane, is_victim_observed, expected) in [
+            (true, false, false, true),
+            (false, false, false, false),
+            (true, true, false, false),
+            (true, false, true, false),
+        ] {
+            let circumstances = Circumstances {
+                has_rules,
+                has_data_plane,
+                is_victim_observed,
+                ..Circumstances::default()
+            };
+            assert_eq!(
+                derive_current_status(Unmitigated, &circumstances),
+                (Unmitigated, expected),
+                "{circumstances:?}"
+            );
         }
     }
 

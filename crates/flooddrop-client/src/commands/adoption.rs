@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::Session;
 use crate::arguments::WriteOptions;
 use crate::client::WriteMethod;
-use crate::format::{format_text, get_items};
+use crate::format::{format_text, get_items, is_diverged};
 
 /// A host that was enrolled, or added to the inventory, has at least this number.
 const MIN_HASHED_NUMBER: u64 = 1 << 30;
@@ -95,10 +95,7 @@ fn print_revocation(description: &str) {
 
 pub(super) fn adopt_log(session: &Session, options: &WriteOptions) -> Result<()> {
     let status = session.client.get_json("/v1/status")?;
-    let is_diverged = get_items(&status["alerts"])
-        .iter()
-        .any(|alert| alert["code"] == "log_diverged");
-    let previous = is_diverged
+    let previous = is_diverged(&status)
         .then(|| AccessState::fetch(session))
         .transpose()?;
     let adopt_and_revoke = || {

@@ -9,8 +9,8 @@ use serde_json::Value;
 use super::Session;
 use crate::arguments::{IntervalOptions, parse_path_segment};
 use crate::format::{
-    format_fields, format_millis, format_quantity, format_text, format_time, get_count, get_items,
-    join_items, list_evidence_properties,
+    format_bit_rate, format_fields, format_millis, format_quantity, format_text, format_time,
+    get_count, get_items, join_items, list_evidence_properties,
 };
 use crate::output::{format_properties, format_table};
 use crate::query::QueryParameters;
@@ -199,9 +199,9 @@ fn format_attack_details(attack: &Value) -> String {
             match attack.get("peak_pps") {
                 Some(Value::Null) => String::new(),
                 _ => format!(
-                    "{} pps, {} bit/s above the baseline",
+                    "{} pps, {} above the baseline",
                     format_quantity(&attack["peak_pps"]),
-                    format_quantity(&attack["peak_bps"])
+                    format_bit_rate(&attack["peak_bps"])
                 ),
             },
         ),

@@ -17,7 +17,7 @@ use super::site_names::SiteNames;
 use super::withdrawal_target::WithdrawalTarget;
 use crate::arguments::{WriteOptions, parse_match_terms, parse_path_segment};
 use crate::client::WriteMethod;
-use crate::format::{format_duration, format_fields, format_quantity, join_items};
+use crate::format::{format_bit_rate, format_duration, format_fields, format_quantity, join_items};
 use crate::output::{format_properties, print_text};
 use crate::query::QueryParameters;
 use crate::rule_file::{ListedRule, ONE_WAY_FLOW_NOTE, RuleSpecification, SiteReference};
@@ -131,10 +131,10 @@ fn format_estimate(estimate: &Value, spares_one_way_flows: bool) -> String {
                 "Would match"
             },
             format!(
-                "{} of {} pps, {} bit/s",
+                "{} of {} pps, {}",
                 get_quantity("matched_pps"),
                 get_quantity("total_pps"),
-                get_quantity("matched_bps")
+                format_bit_rate(&estimate["matched_bps"])
             ),
         ),
         (

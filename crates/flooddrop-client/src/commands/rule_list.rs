@@ -14,7 +14,8 @@ use super::Session;
 use super::rule_options::ActionName;
 use crate::format::{
     format_action, format_expiry, format_fields, format_millis, format_quantity, format_site_scope,
-    format_text, format_time, format_user, get_items, join_items, list_evidence_properties,
+    format_text, format_time, format_user, get_items, is_diverged, join_items,
+    list_evidence_properties,
 };
 use crate::listing::{ListRequest, Listing};
 use crate::output::{format_properties, format_table, print_json, print_text, run_with_spinner};
@@ -120,11 +121,6 @@ impl RuleFilter {
         );
         Ok(listing.items)
     }
-}
-
-fn is_diverged(status: &Value) -> bool {
-    let mut alerts = get_items(&status["alerts"]).iter();
-    alerts.any(|alert| alert["code"] == "log_diverged")
 }
 
 /// Returns the server's status once it has heard from the log, or after `CATCH_UP_TIMEOUT`.

@@ -11,7 +11,7 @@ use super::attacks::{format_attack_list, format_victim_table};
 use super::rule_list::format_rule_table;
 use crate::arguments::parse_path_segment;
 use crate::client::Client;
-use crate::format::{format_quantity, format_text, get_items, join_items};
+use crate::format::{format_quantity, format_text, get_items, is_diverged, join_items};
 use crate::output::{format_properties, format_table, run_with_spinner};
 use crate::query::QueryParameters;
 
@@ -329,6 +329,8 @@ fn format_server_state(server: &Value) -> &'static str {
         "UNREACHABLE"
     } else if server["ready"] == false {
         "NOT READY"
+    } else if is_diverged(server) {
+        "DIVERGED from the log"
     } else if server["log_connected"] == false {
         "CUT OFF from the log"
     } else {
@@ -450,5 +452,18 @@ mod tests {
         }}));
         assert!(text.contains("a flood of 35.0M pps PASSES"), "{text}");
         assert!(text.contains("override_set at sin"), "{text}");
+    }
+
+    #[test]
+    fn diverged_server_is_not_called_cut_off() {
+        let format_state = |codes: &[&str]| {
+            let alerts: Vec<_> = codes.iter().map(|code| json!({"code": code})).collect();
+            format_server_state(&json!({"ready": true, "log_connected": false, "alerts": alerts}))
+        };
+        assert_eq!(format_state(&["log_disconnected"]), "CUT OFF from the log");
+        assert_eq!(
+            format_state(&["log_disconnected", "log_diverged"]),
+            "DIVERGED from the log"
+        );
     }
 }

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::Session;
 use super::inspection_scope::InspectionScope;
 use crate::arguments::parse_duration;
-use crate::format::{format_field_value, format_quantity, format_text, get_items};
+use crate::format::{format_bit_rate, format_field_value, format_quantity, format_text, get_items};
 use crate::output::align_rows;
 use crate::query::QueryParameters;
 
@@ -84,9 +84,9 @@ fn draw_screen(terminal: &Term, text: &str) -> Result<()> {
 fn format_top(reply: &Value, servers: &str) -> String {
     let total = &reply["total"];
     let mut lines = vec![format!(
-        "Matching traffic at {servers}: {} pps and {}bit/s, of which {} pps are dropped.",
+        "Matching traffic at {servers}: {} pps and {}, of which {} pps are dropped.",
         format_quantity(&total["pps"]),
-        format_quantity(&total["bps"]),
+        format_bit_rate(&total["bps"]),
         format_quantity(&total["dropped_pps"]),
     )];
     lines.extend(get_items(&reply["warnings"]).iter().map(format_text));

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use super::Session;
 use crate::format::{
-    format_fields, format_millis, format_quantity, format_text, get_items, join_items,
+    format_bit_rate, format_fields, format_millis, format_text, get_items, join_items,
 };
 use crate::output::format_table;
 use crate::query::QueryParameters;
@@ -30,10 +30,6 @@ impl UpstreamCommand {
         let reply = session.client.query_json("/v1/upstream", &query)?;
         session.output.print_result(&reply, format_upstream)
     }
-}
-
-fn format_bit_rate(bps: &Value) -> String {
-    format!("{}bit/s", format_quantity(bps))
 }
 
 fn format_link(reply: &Value) -> String {

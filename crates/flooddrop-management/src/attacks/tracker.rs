@@ -234,6 +234,8 @@ impl AttackTracker {
         let rules = (examples.iter()).filter_map(|header| self.context.filter.find_rule(header));
         let allowed_count = rules.filter(|rule| rule.action == Action::Allow).count();
         circumstances.is_allowlisted = 2 * allowed_count > examples.len();
+        circumstances.has_rules = !report.attack.matches.is_empty()
+            && !circumstances.conditions.has_only_suppressed_matches;
         circumstances.has_data_plane = flags.has_data_plane();
         circumstances.saturation.is_uplink_full =
             flags.has_alert(flooddrop_runtime::AlertCode::UplinkFull);
