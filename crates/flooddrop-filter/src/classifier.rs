@@ -97,18 +97,15 @@ struct ClassifyTask<'a, 'p, 'l> {
 
 impl KernelTask for ClassifyTask<'_, '_, '_> {
     fn run(mut self, kernel: impl Kernel) {
-        let has_source_limit = kernel.run_vectorized(
+        let has_deferred_rule = kernel.run_vectorized(
             #[inline(always)]
-            || {
-                self.find_matches(kernel);
-                let ranks =
-                    &self.classifier.memory.matches.ranks[..count_lanes(self.headers.len())];
-                (ranks.iter()).fold(false, |is_found, &rank| {
-                    is_found | is_source_limit(rank, 0) | is_source_limit(rank, OBSERVED_OFFSET)
-                })
-            },
+            || self.find_matches(kernel),
         );
-        if has_source_limit && let Some(limiter) = self.limiter.take() {
+        // Every limit per source has deferred conditions.
+        if has_deferred_rule
+            && self.has_source_limit(kernel)
+            && let Some(limiter) = self.limiter.take()
+        {
             // What an enforced limit admits can meet an observed one.
             for rank_offset in [0, OBSERVED_OFFSET] {
                 self.limit_sources(kernel, limiter, rank_offset);
@@ -147,6 +144,19 @@ fn search_packets<'a, 'p: 'a>(
 }
 
 impl ClassifyTask<'_, '_, '_> {
+    /// Returns whether the match of any packet is a limit per source.
+    fn has_source_limit(&self, kernel: impl Kernel) -> bool {
+        let ranks = &self.classifier.memory.matches.ranks[..count_lanes(self.headers.len())];
+        kernel.run_vectorized(
+            #[inline(always)]
+            || {
+                (ranks.iter()).fold(false, |is_found, &rank| {
+                    is_found | is_source_limit(rank, 0) | is_source_limit(rank, OBSERVED_OFFSET)
+                })
+            },
+        )
+    }
+
     /// Finds the next rule of each packet that its limit per source admits.
     fn limit_sources(
         &mut self,
@@ -191,8 +201,9 @@ impl ClassifyTask<'_, '_, '_> {
         );
     }
 
+    /// Returns whether it has tested deferred conditions.
     #[inline(always)]
-    fn find_matches(&mut self, kernel: impl Kernel) {
+    fn find_matches(&mut self, kernel: impl Kernel) -> bool {
         let (classifier, snapshot, headers) = (&mut *self.classifier, self.snapshot, self.headers);
         let (memory, rules) = (&mut *classifier.memory, snapshot.rules.get_rules());
         let matches = &mut memory.matches;
@@ -220,7 +231,8 @@ impl ClassifyTask<'_, '_, '_> {
         search.search_tables(&snapshot.index.allowlist, matches);
         classifier.hot_rules.update_rules(rules);
         if classifier.hot_rules.get_rules().is_empty() {
-            return search.search_tables(&snapshot.index.blocklist, matches);
+            search.search_tables(&snapshot.index.blocklist, matches);
+            return search.deferred_tester.was_called;
         }
         let packets = &mut memory.remaining_packets;
         classifier
@@ -234,5 +246,6 @@ impl ClassifyTask<'_, '_, '_> {
             scratch,
             matches,
         );
+        search.deferred_tester.was_called
     }
 }

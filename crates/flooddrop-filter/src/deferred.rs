@@ -27,6 +27,8 @@ pub(crate) struct DeferredTester<'a, 'p> {
     pub(crate) lane_indices: Option<&'a [u8]>,
     /// No rule with deferred conditions and a lower rank matches.
     pub(crate) min_rank: Rank,
+    /// Whether a packet has met the header conditions of a rule with deferred conditions.
+    pub(crate) was_called: bool,
     /// The packet that was tested last, with its index. The candidates of a packet are consecutive.
     current: Option<(usize, PacketView<'a>)>,
 }
@@ -43,6 +45,7 @@ impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
             get_payload,
             lane_indices: None,
             min_rank: ALLOW_RANK,
+            was_called: false,
             current: None,
         }
     }
@@ -80,6 +83,7 @@ impl<'a, 'p: 'a> DeferredTester<'a, 'p> {
         rank: Rank,
         conditions: &DeferredConditions,
     ) -> bool {
+        self.was_called = true;
         let is_member = |name| {
             (self.sets.get(name)).is_some_and(|set| set.contains(header.family(), header.src_addr))
         };

@@ -3,7 +3,9 @@
 //! Among drop rules any match decides, so a packet that matches one of these needs no search of the
 //! blocklist.
 
-use crate::chunk::{CHUNK_LENGTH, Column, Matches, PacketList, convert_to_mask, count_lanes};
+use bytemuck::Zeroable;
+
+use crate::chunk::{Column, Matches, PacketList, convert_to_mask, count_lanes};
 use crate::pattern::{WordCondition, compute_conditions};
 use crate::rank::{DROP_RANK, VACANT_RANK};
 use crate::search::Search;
@@ -63,10 +65,11 @@ impl HotRules {
         remaining_packets: &mut PacketList,
     ) {
         let lane_count = count_lanes(search.headers.len());
-        let mismatches = &mut [0; CHUNK_LENGTH][..lane_count];
+        // On the stack, a plain array is not aligned, and some of its vectors can span two pages.
+        let mismatches = &mut Column::<u32>::zeroed()[..lane_count];
         for rule in &mut self.rules {
-            for (lane, mismatch) in mismatches.iter_mut().enumerate() {
-                *mismatch = matches.slots[lane] | matches.ranks[lane] ^ VACANT_RANK;
+            for lane in 0..lane_count {
+                mismatches[lane] = matches.slots[lane] | matches.ranks[lane] ^ VACANT_RANK;
             }
             for &condition in &rule.conditions {
                 search.header_prefetcher.prefetch_group();
@@ -76,18 +79,18 @@ impl HotRules {
                 );
             }
             let (slot, mut packet_count, mut byte_count) = (rule.slot, 0, 0);
-            for (lane, &mismatch) in mismatches.iter().enumerate() {
-                let mask = convert_to_mask(mismatch == 0);
+            for lane in 0..lane_count {
+                let mask = convert_to_mask(mismatches[lane] == 0);
                 matches.slots[lane] |= slot & mask;
                 packet_count += 1 & mask;
                 byte_count += lengths[lane] & mask;
             }
             (rule.packet_count, rule.byte_count) = (packet_count, byte_count);
         }
-        for (lane, mismatch) in mismatches.iter_mut().enumerate() {
+        for lane in 0..lane_count {
             matches.ranks[lane] &=
                 DROP_RANK | convert_to_mask(matches.slots[lane] == Matches::NO_SLOT);
-            *mismatch = convert_to_mask(matches.ranks[lane] == VACANT_RANK);
+            mismatches[lane] = convert_to_mask(matches.ranks[lane] == VACANT_RANK);
         }
         remaining_packets.select_packets(search.kernel, mismatches);
     }

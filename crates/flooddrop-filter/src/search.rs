@@ -8,7 +8,7 @@
     reason = "testing that each bucket and row is one of the snapshot's own costs 5% of the throughput; debug builds test it"
 )]
 
-use std::hint::{cold_path, select_unpredictable};
+use std::hint::cold_path;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
@@ -112,7 +112,7 @@ impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
         }
         run_step!(self.locate_buckets(&table.buckets));
         if run_step!(self.scan_buckets::<SHOULD_PREFETCH>(table))
-            && run_step!(self.test_candidates(matches))
+            && run_step!(self.test_candidates::<SHOULD_PREFETCH>(matches))
         {
             let get_start =
                 |buffers: &Buffers, lane: usize| buffers.starts[lane] as usize / ENTRY_WORDS;
@@ -213,8 +213,7 @@ impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
     /// that have one.
     #[inline(always)]
     fn scan_buckets<const SHOULD_PREFETCH: bool>(&mut self, table: &Table) -> bool {
-        let (kernel, headers, rules, buffers) =
-            (self.kernel, self.headers, self.rules, &mut *self.buffers);
+        let (kernel, headers, buffers) = (self.kernel, self.headers, &mut *self.buffers);
         let (segments, layout) = (table.buckets.get_segments(), table.digest_layout);
         let first_lanes = buffers.selection.iter_indices().take(PREFETCH_DISTANCE);
         let prefetch_bucket = |segment_index: u32, start: u32, end: u32| {
@@ -251,14 +250,6 @@ impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
             let slot = entries[index as usize % SCAN_WIDTH].slot;
             (buffers.starts[lane], buffers.entry_indices[lane]) = (start as u32, index);
             buffers.candidates.slots[lane] = slot;
-            if SHOULD_PREFETCH {
-                let is_candidate = start + index as usize * ENTRY_WORDS < end;
-                // Most IPv6 rules need the extension.
-                rules.prefetch_row(
-                    select_unpredictable(is_candidate, slot, Matches::NO_SLOT),
-                    headers[lane].family() == Family::V6,
-                );
-            }
         }
         for lane in 0..count_lanes(headers.len()) {
             buffers.starts[lane] += (buffers.entry_indices[lane] + 1) * ENTRY_WORDS as u32;
@@ -271,9 +262,17 @@ impl<'a, 'p: 'a, K: Kernel> Search<'a, 'p, K> {
     /// Selects the packets whose candidate does not match. The others are finished, because a bucket
     /// is sorted by rank.
     #[inline(always)]
-    fn test_candidates(&mut self, matches: &mut Matches) -> bool {
+    fn test_candidates<const SHOULD_PREFETCH: bool>(&mut self, matches: &mut Matches) -> bool {
         let (kernel, headers, rules, buffers) =
             (self.kernel, self.headers, self.rules, &mut *self.buffers);
+        // In the scan, these instructions would wait for its result, and delay the next packets.
+        if SHOULD_PREFETCH {
+            for lane in buffers.selection.iter_indices() {
+                // Most IPv6 rules need the extension.
+                let has_extension = headers[lane].family() == Family::V6;
+                rules.prefetch_row(buffers.candidates.slots[lane], has_extension);
+            }
+        }
         let mut remaining_tests = 0;
         for lane in buffers.selection.iter_indices() {
             // SAFETY: the slot is from a bucket of a table of the same snapshot.

@@ -1,8 +1,9 @@
 //! Turns the matches of a chunk into verdicts, and counts them.
 
+use bytemuck::Zeroable;
 use flooddrop_core::{Action, PacketHeader, Verdict};
 
-use crate::chunk::{CHUNK_LENGTH, Matches, PacketList, convert_to_mask, count_lanes};
+use crate::chunk::{Column, Matches, PacketList, convert_to_mask, count_lanes};
 use crate::classifier::Classification;
 use crate::counters::{Counter, ShardWriter, Totals};
 use crate::rank::{
@@ -25,7 +26,7 @@ impl VerdictWriter {
         Self {
             counters,
             packet_weight,
-            selection: bytemuck::Zeroable::zeroed(),
+            selection: Zeroable::zeroed(),
             ack_count: 0,
         }
     }
@@ -53,13 +54,13 @@ impl VerdictWriter {
                 Verdict::Pass
             };
         }
-        let other_slots = &mut [0; CHUNK_LENGTH][..count_lanes(headers.len())];
+        let other_slots = &mut Column::<u32>::zeroed()[..count_lanes(headers.len())];
         let (mut drop_count, mut dropped_bytes) = (0, 0);
-        for (lane, other_slot) in other_slots.iter_mut().enumerate() {
+        for lane in 0..other_slots.len() {
             let drop_mask = convert_to_mask(is_drop(matches.ranks[lane]));
             drop_count += 1 & drop_mask;
             dropped_bytes += lengths[lane] & drop_mask;
-            *other_slot = matches.slots[lane] & !drop_mask;
+            other_slots[lane] = matches.slots[lane] & !drop_mask;
         }
         let weight = self.packet_weight;
         self.selection.select_packets(kernel, other_slots);
