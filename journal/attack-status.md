@@ -36,6 +36,14 @@ A peer of 0.3.0 gets records without totals, with `unmitigated` for `saturated` 
 - Each pair of statuses that 0.3.0 cannot tell apart causes no `attack_updated` webhook when one follows the other.
 - A server that restarts during a suppression does not detect that attack again. It lists its peers' record.
 
+## Rules that match a part, at a site without a data plane
+
+One `attack_started` from sFlow said "its rules do not match all of it" at a site with no data plane, and its next update named the data plane. That cause was only
+given for an attack that the detector measured as mitigated, limited or observed. It now applies to every attack with a rule that is meant to drop.
+The test has those inputs; why that first measurement had unmatched excess was not traced.
+
+A diverged server keeps `log_disconnected` beside `log_diverged`: release 0.3.0 documents it as "no rule changes arrive", which is true. `flooddrop status` now calls it diverged.
+
 ## Check
 
 Two sites with the kernel filter in a network namespace, one with a server of 0.3.0, got about 5,000 pps each: 10 s in observe mode, then 0.7 s enforced. The records had 51,100 and 53,800 packets passed, 6,000 and 5,500 dropped, and the status `observed`. Both releases answered each other's listings and searches.

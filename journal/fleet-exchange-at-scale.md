@@ -14,6 +14,7 @@ paused servers were not recorded, so this cause is inferred from the time and th
 
 Each merged round already lists who runs. If both relays missed it and most servers did not, the relays are now ranked among the contributors.
 With 2, 4 and 9 of 27 servers paused in rank order, the log spreads a rule in 516, 920 and 902 ms; the first two had taken 766 ms and 1.4 s.
+(Release 0.3.0 lacks this change: see [paused-relays.md](paused-relays.md).)
 Shorter timeouts on the connections were rejected without a trial, because a saturated host would cause handshakes at the replicas.
 
 Real processes on a 32-core AMD EPYC machine, 3 sites, 200 ms RTT, thinned 500, all six fleets at once (at most 76% busy), three seeds of 34 floods.

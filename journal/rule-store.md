@@ -67,7 +67,7 @@ segments without free space were as slow. The cause was five more instructions i
 | Only debug builds test | 0.97 | 0.98 | 0.98 | 0.98 |
 | The same at 100,000 rules | 1.02 | 1.03 | 0.94 | 0.98 |
 
-So the filter is still about 2% slower. Three other forms of the tests were no cheaper. In-place writes have a stress test, and have not been run under Miri or a sanitizer.
+So the filter was still about 2% slower, until [filter-speed.md](filter-speed.md). Three other forms of the tests were no cheaper. In-place writes have a stress test, and have not been run under Miri or a sanitizer.
 
 **The kernel's copy** at first got a compacted segment, which made a kernel agent slower than before: 4.0% of a core in the filter and storage threads, against 3.3%.
 It now mirrors the buffer, and writes only the new entries. A committed replacement can restore entries whose rows the copy has freed, so it rewrites the segments that differ.

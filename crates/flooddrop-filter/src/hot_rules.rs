@@ -67,6 +67,7 @@ impl HotRules {
         let lane_count = count_lanes(search.headers.len());
         // On the stack, a plain array is not aligned, and some of its vectors can span two pages.
         let mismatches = &mut Column::<u32>::zeroed()[..lane_count];
+        // With `enumerate`, a bounds check would leave the last lanes of these loops to scalar code.
         for rule in &mut self.rules {
             for lane in 0..lane_count {
                 mismatches[lane] = matches.slots[lane] | matches.ranks[lane] ^ VACANT_RANK;
