@@ -57,6 +57,10 @@ impl HotRules {
     /// Gives each packet of `search` that has no match the first cached rule that matches it. Writes
     /// the packets that still have none to `remaining_packets`.
     #[inline(always)]
+    #[expect(
+        clippy::needless_range_loop,
+        reason = "with `enumerate`, a bounds check leaves the last lanes to scalar code"
+    )]
     pub(crate) fn match_headers<'a, 'p: 'a>(
         &mut self,
         search: &mut Search<'a, 'p, impl Kernel>,
@@ -67,7 +71,6 @@ impl HotRules {
         let lane_count = count_lanes(search.headers.len());
         // On the stack, a plain array is not aligned, and some of its vectors can span two pages.
         let mismatches = &mut Column::<u32>::zeroed()[..lane_count];
-        // With `enumerate`, a bounds check would leave the last lanes of these loops to scalar code.
         for rule in &mut self.rules {
             for lane in 0..lane_count {
                 mismatches[lane] = matches.slots[lane] | matches.ranks[lane] ^ VACANT_RANK;

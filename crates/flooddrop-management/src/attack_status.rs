@@ -279,9 +279,9 @@ mod tests {
             (true, false, true, false),
         ] {
             let circumstances = Circumstances {
+                is_victim_observed,
                 has_rules,
                 has_data_plane,
-                is_victim_observed,
                 ..Circumstances::default()
             };
             assert_eq!(

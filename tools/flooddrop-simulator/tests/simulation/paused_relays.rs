@@ -58,7 +58,7 @@ fn quiet_site_follows_the_log_while_its_first_third_is_paused_and_then_has_one_r
     let start_time = fleet.now();
     let reply = fleet.execute_operation(SERVERS_PER_SITE, Operation::Create(rule));
     let id = reply.unwrap().rule.unwrap().0;
-    let time = fleet.run_until(DEADLINE - (fleet.now() - start_time), |fleet| {
+    let time = fleet.run_until(start_time + DEADLINE - fleet.now(), |fleet| {
         (0..SERVERS_PER_SITE).all(|host| !fleet.is_running(host) || fleet.enforces_rule(host, id))
     });
     assert!(time.is_some(), "the rule arrives within {DEADLINE:?}");
