@@ -20,7 +20,8 @@ use crate::report::TrafficRecorder;
 use crate::status::Status;
 
 const ATTACK_QUEUE_LENGTH: usize = 4096;
-const QUERY_QUEUE_LENGTH: usize = 256;
+/// A flood makes every attacked site connect to the incidents' coordinators at once.
+const QUERY_QUEUE_LENGTH: usize = 2048;
 
 /// The receiving ends of the runtime's outputs.
 pub struct ManagementInputs {

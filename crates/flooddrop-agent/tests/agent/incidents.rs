@@ -5,6 +5,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use flooddrop_core::{Family, PacketHeader, Verdict};
+use flooddrop_net::{Network, Service};
 use serde_json::{Value, json};
 
 use crate::client::{collect_values, wait_until};
@@ -101,6 +102,36 @@ fn flood_at_two_sites_is_one_incident_with_its_series_sources_and_rule() {
         [&other["incidents"], &other["top_sources"]],
         [&json!([]); 2]
     );
+}
+
+/// A site that no coordinator answers announces its attack by itself.
+#[test]
+fn agent_answers_a_query_while_each_of_300_sites_has_a_connection_to_it() {
+    const SITE_COUNT: usize = 300;
+    let mut fleet = TestFleet::provision_sites(&[1; SITE_COUNT]);
+    fleet.start_replica();
+    for index in [0, 1] {
+        fleet.restart_agent(index);
+        wait_until("the agent has the log's directory", || {
+            let reply = (fleet.create_client(index)).send_request("GET", "/v1/keys", "");
+            reply.status == 200
+        });
+    }
+    // The API thread gets the directory up to a second later.
+    std::thread::sleep(Duration::from_secs(2));
+    let (runtime, node) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        &fleet.configs[2].node,
+    );
+    let network = Network::new(node, &node.load_credentials().unwrap()).unwrap();
+    let endpoint = fleet.configs[0].node.get_endpoint();
+    let connect = |_| {
+        runtime
+            .block_on(network.connect(endpoint, Service::Query))
+            .unwrap()
+    };
+    let _connections: Vec<_> = (0..SITE_COUNT).map(connect).collect();
+    (fleet.create_client(1)).get_json("/v1/history?site=site0");
 }
 
 #[test]

@@ -29,6 +29,7 @@ use crate::timeline::Timeline;
 use crate::victims::{VictimTotals, merge_victims};
 use crate::view::{ModeIndex, RuleJson, RuleRow, find_global_copy};
 
+/// Besides one for each site: a flood at all sites makes each connect to the incidents' coordinators.
 const MAX_CONNECTIONS: usize = 256;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Keeps the reports of 300 attacked sites within 2 MB. [`PeerQuery::Attacks`] has the others.
@@ -298,8 +299,12 @@ impl Responder {
         self: &Arc<Self>,
         mut connections: mpsc::Receiver<Connection>,
     ) {
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let (permits, mut max_site_count) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), 0);
         while let Some(mut connection) = connections.recv().await {
+            let site_count = (self.context.roster.borrow().as_ref())
+                .map_or(0, |(roster, _)| roster.directory.sites.len());
+            permits.add_permits(site_count.saturating_sub(max_site_count));
+            max_site_count = max_site_count.max(site_count);
             let Ok(permit) = Arc::clone(&permits).try_acquire_owned() else {
                 continue;
             };
