@@ -80,6 +80,16 @@ the 2 s alone took the first row from 38 changes to 10, and left the second at 2
 
 An agent's files take 10 kB at either size, in place of 1.44 MB. With all 200 running, `all_200_hosts_rotate_every_key_during_a_flood` enrolled them in 3.3 s from ten clients, and took the three steps in 9.5 s (dev build).
 
+## Why a replica's files can exceed 100 kB
+
+A replica's `directory.json` is the inventory, at 80 bytes for each *listed* host: 1.45 MB for 18,000, and 100 kB for about 1,100. Enrolled hosts are not in it, so a fleet that enrolls its agents meets the target on every host.
+
+- It is the only way in which listed hosts reach the log. Any replica can be the leader that merges it, and each entry has a name, a number and an address that the operator chose.
+- A bootstrap or a restore has no current log to read them from. It needs the addresses to ask the agents for later revocations (`recovery/revocations.rs`).
+- Below feature level 4 the log has no directory, and the leader takes the sites' sizes and the control allowlist from the file.
+
+Compression does not meet the target either. For 300 generated sites of 60, `xz -9` left 35 kB with consecutive names, numbers and addresses, 118 kB with the hashed numbers of hosts that were added later, and 206 kB with scattered names and addresses too.
+
 ## What failed
 
 - A new log's first command has the directory, but a restarted leader also issued that command while it replayed an older log. A replica of 0.3.0 would have stopped at it. The leader now waits for a quorum read that shows an empty log.

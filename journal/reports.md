@@ -58,6 +58,9 @@ A site is on standby (`bugs/announcing-site-silences-others.md`) only once the r
 announces by itself if none answers. With 20 sites of 2 agents, a 200 ms round trip and a busy VM, each of four floods gave one start and one end, and at most one update.
 That included killing half of all agents, and all of them. The start came 1.3 to 2.5 s after the flood's, and the end 6.0 to 6.8 s after it stopped.
 
+At 300 sites of one agent, four floods gave 46 to 104 notifications each, and each report lacked three sites. Every site connects to the same three candidates, and an agent took only 256 query connections.
+It now takes one more for each site. A candidate that cannot answer within 2.5 s still makes every site announce: with 300 unoptimized agents on a host with a load average of 300, one flood gave 391 notifications.
+
 ## Past verdicts
 
 The history had rules, but modes only as sentences, and a long list of prefixes not at all. It now stores the modes whenever they change. My first test for a gap compared the revision of the
