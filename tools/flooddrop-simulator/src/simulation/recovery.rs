@@ -27,7 +27,9 @@ impl Simulation {
     /// Returns the revision that `host` can report to a peer, and the same if it has a mark.
     fn get_report(&self, host: HostIndex) -> [Revision; 2] {
         let state = self.get_host(host);
-        let has_state = state.is_started() && state.agent_revision.0 > 0;
+        // A state that is behind its own mark is not reported.
+        let has_state =
+            state.is_started() && state.agent_revision >= state.mark_revision.max(Revision(1));
         [has_state, has_state && state.is_mark_confirmed].map(|is_valid| {
             if is_valid {
                 state.agent_revision
