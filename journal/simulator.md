@@ -150,3 +150,23 @@ My first two scripts of the second failure passed without the fix: a site that s
 
 A test of withdrawals failed in 4 of 100 seeds through its own oracle. A flood counts as dropped if at most 7 of 40 probes pass. The withdrawn rule had 31% of a SYN flood, and the other rules rightly stayed,
 so the flood still counted as dropped with a probability of 4%. The test now requires that no filter has a rule that overlaps the withdrawn match.
+
+In seeds 7,100,004,327 and 7,100,012,713 a rebooted server enforced an old allowlist, under the exception that `docs/guarantees.md` states. The simulator missed that exception,
+because it counted a peer whose disk was behind its own mark as one that reports. Letting such a peer veto the quorum was rejected on paper: a cut-off site would then drop nothing because of one restored disk.
+
+## One consensus model
+
+The log's tests had their own model of consensus and of connections. They now run on the simulator's, as a *log-only* fleet: the test runs the clients in steps of 2 ms and scripts the elections.
+Their link conditions (a slow link, a small MTU, an unbounded egress queue, corrupt frames) moved into `LinkModel`. No assertion or time limit changed. The code grew by about 240 lines: the controls are longer than the connection handling that they replace.
+
+Nine of 218 tests failed on the simulator's own timing, with its jitter, fsync times and a replica that runs after every frame. So a log-only fleet keeps the old timing: exact latencies, events in the order of their connections, and replicas that run once a step.
+Four of those failures showed behavior of the product that the old order had hidden. None was fixed.
+
+| test | with other timing |
+| --- | --- |
+| `a_new_relay_displaces_the_stream_of_a_paused_one` | The new relay subscribes to a follower 50 ms before the leader, so the site briefly has two streams |
+| `a_site_that_was_cut_off_fetches_one_snapshot` | A follower and the leader both start a snapshot |
+| `every_site_learns_of_a_divergence_and_adopts_the_log` | An empty site subscribed to a diverged hub, and ended up diverged too |
+| `an_import_and_a_feeds_changes_delay_no_urgent_write_on_a_slow_link` | In 1 of 11 start times the upload slowed after a delay of 39 ms, used about a third of the link, and missed its 9 s |
+
+A replica that looked for barriers to answer after every frame made one load test ten times as slow, since that decodes the unapplied entries.

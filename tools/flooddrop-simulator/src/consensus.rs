@@ -72,6 +72,8 @@ pub(crate) struct ReplicaDisk {
     pub(crate) term: u64,
     pub(crate) entries: Vec<Entry>,
     synced_length: usize,
+    /// The most entries that this replica has known as committed.
+    pub(crate) committed_length: usize,
     snapshot: Option<Snapshot>,
     /// Set after the loss of the disk, until the replica has caught up.
     pub(crate) is_learner: bool,
@@ -82,6 +84,11 @@ impl ReplicaDisk {
         self.entries.truncate(self.synced_length);
         self.snapshot
             .take_if(|(length, _)| *length > self.synced_length);
+    }
+
+    /// Replaces the log with the committed `entries`.
+    pub(crate) fn replace_entries(&mut self, entries: Vec<Entry>) {
+        (self.synced_length, self.entries) = (entries.len(), entries);
     }
 
     /// Returns the key by which Raft compares logs in an election.
@@ -114,6 +121,8 @@ pub(crate) struct Replica {
     pub(crate) start_time: MonotonicTime,
     pub(crate) server: LogServer,
     pub(crate) applied_length: usize,
+    /// As the leader, it commits no more entries than this.
+    pub(crate) max_committed_length: usize,
     /// Present on the leader.
     followers: Option<BTreeMap<HostIndex, FollowerProgress>>,
     /// The sender of the last accepted append.
@@ -141,6 +150,7 @@ impl Replica {
             start_time,
             server,
             applied_length: 0,
+            max_committed_length: usize::MAX,
             followers: None,
             leader: None,
             pending_acknowledgement: None,
@@ -215,12 +225,18 @@ impl Replica {
         disk: &mut ReplicaDisk,
         input: Input,
     ) {
+        let is_timer = matches!(input, Input::Timer);
         match input {
+            Input::Timer if self.config.is_log_only && now < self.server.poll_timeout() => {}
             Input::Timer => self.server.handle_timeout(now),
             Input::Link(_, event) => self.server.handle_link_event(now, event),
             Input::Consensus(sender, message) => self.handle_message(now, disk, sender, message),
             Input::Synced => self.complete_sync(now, disk),
             Input::Datagram(_) | Input::Hint(..) => {}
+        }
+        // As a real replica does under load, that of a log-only fleet first reads all that has arrived.
+        if self.config.is_log_only && !is_timer {
+            return;
         }
         self.confirm_reads(now, disk, None);
         while let Some(requests) = self.server.poll_forwarded_requests() {
@@ -250,6 +266,10 @@ impl Replica {
             self.needs_sync = true;
             self.replicate_entries(disk);
         }
+        assert!(
+            !is_timer || self.server.poll_timeout() > now,
+            "the replica's timer would spin"
+        );
     }
 
     fn handle_message(
@@ -388,7 +408,7 @@ impl Replica {
         }
     }
 
-    fn commit_entries(&mut self, now: MonotonicTime, disk: &mut ReplicaDisk) {
+    pub(crate) fn commit_entries(&mut self, now: MonotonicTime, disk: &mut ReplicaDisk) {
         let Some(followers) = &self.followers else {
             return;
         };
@@ -403,7 +423,7 @@ impl Replica {
         } else {
             self.config.count_majority()
         };
-        let length = lengths[lengths.len() - quorum];
+        let length = lengths[lengths.len() - quorum].min(self.max_committed_length);
         if length > self.applied_length && disk.get_term_at(length) == disk.term {
             self.apply_entries(now, disk, length);
             self.replicate_entries(disk);
@@ -421,9 +441,12 @@ impl Replica {
                 .apply(now, &disk.entries[self.applied_length].command)
                 .expect("a leader encoded the command");
             self.applied_length += 1;
-            if self
-                .applied_length
-                .is_multiple_of(SNAPSHOT_INTERVAL_ENTRIES)
+            disk.committed_length = self.applied_length;
+            // The replicas of a log-only fleet never restart from their disks.
+            if !self.config.is_log_only
+                && self
+                    .applied_length
+                    .is_multiple_of(SNAPSHOT_INTERVAL_ENTRIES)
             {
                 disk.snapshot = Some((self.applied_length, self.server.build_snapshot().encode()));
             }

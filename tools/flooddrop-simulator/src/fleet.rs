@@ -107,6 +107,9 @@ pub struct FleetConfig {
     /// Whether the simulation generates its own traffic and records ticks. If not, the caller
     /// supplies each agent's samples.
     pub generates_traffic: bool,
+    /// Whether the fleet has only the log, and the caller [runs its clients](crate::Simulation::run_with_links).
+    /// Each replica is then at a site of its own, numbered from [`Self::FIRST_REPLICA_ID`].
+    pub is_log_only: bool,
     /// The packets per second that pass a server's filter before it loses some. `None` for no limit.
     pub capacity_pps: Option<u64>,
     /// The defect to plant.
@@ -137,6 +140,7 @@ impl Default for FleetConfig {
                 .map(|index| RuleSpec::new(Action::Allow, traffic::build_trusted_source(index)))
                 .into(),
             generates_traffic: true,
+            is_log_only: false,
             capacity_pps: None,
             planted_bug: None,
             is_traced: false,
@@ -145,6 +149,9 @@ impl Default for FleetConfig {
 }
 
 impl FleetConfig {
+    /// The server and site of the first replica, if the fleet has only the log.
+    pub const FIRST_REPLICA_ID: u16 = 10_000;
+
     /// Returns all agents.
     pub const fn agents(&self) -> Range<HostIndex> {
         0..self.site_count * self.servers_per_site
@@ -207,6 +214,19 @@ impl FleetConfig {
             .with_hub_sites(directory.rank_hub_sites(self.hub_count))
     }
 
+    /// Returns the host of `server`.
+    ///
+    /// # Panics
+    ///
+    /// If `server` is above every `HostIndex`.
+    pub fn resolve_server(&self, server: ServerId) -> HostIndex {
+        let id = HostIndex::try_from(server.0).expect("every host has a 16-bit ID");
+        match id.checked_sub(Self::FIRST_REPLICA_ID) {
+            Some(index) if self.is_log_only => self.agents().end + index,
+            _ => id,
+        }
+    }
+
     /// The address only names the host: the simulator opens no socket.
     pub(crate) fn build_endpoint(&self, host: HostIndex) -> Endpoint {
         let role = if self.agents().contains(&host) {
@@ -214,11 +234,17 @@ impl FleetConfig {
         } else {
             Role::Replica
         };
+        let (site, server) = if self.is_log_only && role == Role::Replica {
+            let id = Self::FIRST_REPLICA_ID + host - self.agents().end;
+            (id, id)
+        } else {
+            (self.get_site(host), host)
+        };
         Endpoint {
             identity: PeerIdentity {
                 role,
-                site: SiteId(self.get_site(host)),
-                server: ServerId(host.into()),
+                site: SiteId(site),
+                server: ServerId(server.into()),
             },
             address: SocketAddr::from((Ipv4Addr::LOCALHOST, host + 1)),
         }

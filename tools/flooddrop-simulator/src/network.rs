@@ -1,5 +1,7 @@
 //! The network: lossy datagrams, ordered connections, one-way partitions and blocked ports.
 
+mod log_only;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use rand::RngExt;
 
 use crate::consensus::ConsensusMessage;
 use crate::egress::{EgressQueue, Flow};
-use crate::fleet::resolve_address;
+use crate::link_model::{LinkModel, Passage};
 use crate::scheduler::{Input, Scheduler, Task};
 use crate::{FleetConfig, HostIndex, HostSet};
 
@@ -27,6 +29,8 @@ const ACCEPTOR: usize = 1;
 const COPY_INTERVAL: Duration = Duration::from_micros(100);
 /// The time that a datagram waits in a full receive queue.
 const FULL_QUEUE_DELAY: Duration = Duration::from_millis(8);
+pub(crate) const LOG_ONLY_SYNC_DURATION: Duration = Duration::from_micros(500);
+const LOG_ONLY_SITE_LATENCY: Duration = Duration::from_millis(1);
 const IPV6_AND_UDP_HEADER_BYTES: usize = 48;
 
 /// A partition.
@@ -135,6 +139,8 @@ struct Connection {
     ends: [End; 2],
     /// What the initiator sends before the handshake completes.
     early_segments: Option<Vec<Segment>>,
+    /// The acceptor's frames leave no earlier than this.
+    authenticated_at: MonotonicTime,
 }
 
 pub(crate) struct Network {
@@ -151,6 +157,8 @@ pub(crate) struct Network {
     pub(crate) receive_losses: BTreeMap<HostIndex, f64>,
     /// The round trip between each pair of sites. If empty, all have the configured one.
     pub(crate) site_rtts: Vec<Vec<Duration>>,
+    /// Present while a log-only fleet runs.
+    pub(crate) links: Option<LinkModel>,
     /// The hosts whose link is limited, and whether a [`Task::AdmitPackets`] is scheduled.
     egress_queues: BTreeMap<HostIndex, (EgressQueue<Outgoing>, bool)>,
     connections: Vec<Connection>,
@@ -161,6 +169,7 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn new(config: FleetConfig) -> Self {
         Self {
+            links: None,
             config,
             cuts: Vec::new(),
             isolated_groups: Vec::new(),
@@ -195,12 +204,23 @@ impl Network {
 
     pub(crate) fn get_latency(&self, source: HostIndex, destination: HostIndex) -> Duration {
         // In a large fleet a replica is far from the other replicas and from nearly every agent.
-        let is_wan = self.config.replicas().contains(&source.max(destination))
-            || self.config.get_site(source) != self.config.get_site(destination);
+        let has_replica = self.config.replicas().contains(&source.max(destination));
+        let is_wan =
+            has_replica || self.config.get_site(source) != self.config.get_site(destination);
         let [row, column] =
             [source, destination].map(|host| usize::from(self.config.get_site(host)));
-        let rtt = (self.site_rtts.get(row)).map_or(self.config.wan_rtt, |rtts| rtts[column]);
-        Duration::from_micros(100) + rtt / 2 * u32::from(is_wan)
+        let rtt = (self.site_rtts.get(row))
+            .filter(|_| !(has_replica && self.config.is_log_only))
+            .map_or(self.config.wan_rtt, |rtts| rtts[column]);
+        match (self.config.is_log_only, is_wan) {
+            (false, _) => Duration::from_micros(100) + rtt / 2 * u32::from(is_wan),
+            // The round trip between two replicas includes the follower's fsync.
+            (true, _) if self.config.replicas().contains(&source.min(destination)) => {
+                (rtt / 2).saturating_sub(LOG_ONLY_SYNC_DURATION * 3 / 5)
+            }
+            (true, true) => rtt / 2,
+            (true, false) => LOG_ONLY_SITE_LATENCY,
+        }
     }
 
     pub(crate) fn limit_egress(&mut self, host: HostIndex, bytes_per_s: u32) {
@@ -219,19 +239,34 @@ impl Network {
         })
     }
 
-    pub(crate) fn send_consensus_message(
+    pub(crate) fn send_consensus_messages(
         &mut self,
         scheduler: &mut Scheduler,
         host: HostIndex,
-        peer: HostIndex,
-        message: ConsensusMessage,
+        messages: Vec<(HostIndex, ConsensusMessage)>,
     ) {
-        self.send_outgoing(scheduler, host, Outgoing::Consensus(peer, message));
+        // The connections share the link, so the copies of an entry are complete at the same time.
+        let delay = (self.links.as_mut().filter(|_| !messages.is_empty())).map(|links| {
+            let byte_count = messages
+                .iter()
+                .map(|(_, message)| message.count_bytes())
+                .sum();
+            links.reserve_egress(scheduler.now, host, byte_count)
+                * u32::from(!links.has_raft_priority)
+        });
+        for (peer, message) in messages {
+            let outgoing = Outgoing::Consensus(peer, message);
+            match delay {
+                Some(delay) => self.schedule_arrival(scheduler, host, delay, outgoing),
+                None => self.send_outgoing(scheduler, host, outgoing),
+            }
+        }
     }
 
     fn send_outgoing(&mut self, scheduler: &mut Scheduler, host: HostIndex, outgoing: Outgoing) {
         let Some((queue, is_scheduled)) = self.egress_queues.get_mut(&host) else {
-            return self.schedule_arrival(scheduler, host, Duration::ZERO, outgoing);
+            let delay = self.reserve_egress(scheduler.now, host, &outgoing);
+            return self.schedule_arrival(scheduler, host, delay, outgoing);
         };
         let (flow, byte_count) = match outgoing {
             Outgoing::Segment {
@@ -326,10 +361,13 @@ impl Network {
                     host,
                     service,
                     id,
-                    resolve_address(endpoint.address),
+                    self.config.resolve_server(endpoint.identity.server),
                 );
             }
-            LinkCommand::Send(id, frame) => (id, Segment::Frame(frame)),
+            LinkCommand::Send(id, frame) => (
+                id,
+                Segment::Frame(self.inspect_frame(scheduler.now, host, id, frame)),
+            ),
             LinkCommand::Flush(id) => (id, Segment::Flush),
             LinkCommand::Close(id) => (id, Segment::Close),
         };
@@ -368,6 +406,7 @@ impl Network {
             service,
             ends,
             early_segments: Some(Vec::new()),
+            authenticated_at: MonotonicTime::ZERO,
         });
         self.set_open(connection, INITIATOR, true);
         self.send_segment(scheduler, connection, ACCEPTOR, Segment::Open);
@@ -448,16 +487,28 @@ impl Network {
                 return;
             }
         };
-        let [initiator, acceptor] = &self.connections[connection].ends;
+        let Connection {
+            ends: [initiator, acceptor],
+            authenticated_at,
+            ..
+        } = &self.connections[connection];
+        let queueing_delay = match segment {
+            Segment::Frame(_) if end == INITIATOR => {
+                queueing_delay.max(*authenticated_at - scheduler.now)
+            }
+            _ => queueing_delay,
+        };
         // The TCP and TLS handshakes take two round trips together.
         let trip_count = if matches!(segment, Segment::Open) {
             3
         } else {
             1
         };
+        // In a log-only fleet, what is sent together arrives together and in order.
+        let max_jitter_us = if self.config.is_log_only { 1 } else { 500 };
         let delay = queueing_delay
             + self.get_latency(initiator.host, acceptor.host) * trip_count
-            + scheduler.draw_micros(0..500);
+            + scheduler.draw_micros(0..max_jitter_us);
         let incoming = &mut self.connections[connection].ends[end].incoming;
         if incoming.is_empty() {
             scheduler.schedule_task(delay, Task::Transmit { connection, end });
@@ -482,6 +533,11 @@ impl Network {
             is_open: is_peer_open,
             ..
         } = self.connections[connection].ends[1 - end];
+        match self.advance_segment(scheduler, connection, end) {
+            Passage::Complete => {}
+            Passage::Held => return None,
+            Passage::Partial => return Some((host, LinkEvent::Receiving(id))),
+        }
         let (is_blocked, is_return_blocked) =
             (self.is_blocked(peer, host), self.is_blocked(host, peer));
         let acceptor = self.connections[connection].ends[ACCEPTOR].host;

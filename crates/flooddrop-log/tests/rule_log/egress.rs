@@ -8,8 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
-use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint};
-use crate::network::{Network, WAN_DELAY};
+use crate::fleet::{Fleet, REPLICA_COUNT, WAN_DELAY, build_replica_endpoint};
 
 const SITE_COUNT: usize = 16;
 /// The last site has no load, and sends only urgent writes.
@@ -38,8 +37,9 @@ pub(crate) struct LoadedFleet {
 impl LoadedFleet {
     pub(crate) fn start(egress_mbit_per_s: f64) -> Self {
         let mut fleet = Fleet::start(SITE_COUNT, 1);
-        for replica in &mut fleet.replicas {
-            replica.set_replicas((0..REPLICA_COUNT).map(build_replica_endpoint).collect());
+        for index in 0..REPLICA_COUNT {
+            fleet.replicas[index]
+                .set_replicas((0..REPLICA_COUNT).map(build_replica_endpoint).collect());
         }
         let policy = flooddrop_core::Policy {
             rule_limit: 1_000_000,
@@ -171,7 +171,7 @@ fn an_overload_does_not_start_with_the_budget_of_an_earlier_faster_link() {
 #[test]
 fn a_congested_stream_is_noticed_although_raft_has_priority() {
     let mut loaded = LoadedFleet::start(20.0);
-    loaded.fleet.has_raft_priority = true;
+    loaded.fleet.network.has_raft_priority = true;
     check_overload(loaded, build_create);
 }
 
@@ -206,7 +206,7 @@ fn a_fast_link_takes_a_tenfold_burst_without_a_refusal() {
 #[test]
 fn a_write_of_a_large_fleet_costs_the_leader_little_more_than_one_packet() {
     const LARGE_SITE_COUNT: usize = 100;
-    let mut fleet = Fleet::start_with_hubs(LARGE_SITE_COUNT, 2, 4, Network::default());
+    let mut fleet = Fleet::start_with_hubs(LARGE_SITE_COUNT, 2, 4, Vec::new());
     let mut writes = Vec::new();
     // Each site writes ten times a second.
     for number in 0..3000 {

@@ -11,7 +11,6 @@ use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
 use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
-use crate::network::Network;
 use crate::slow_links::build_random_import;
 
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +22,7 @@ enum Fault {
 
 fn inject_fault(fleet: &mut Fleet, fault: Fault, server: flooddrop_core::ServerId) {
     match fault {
-        Fault::Kill => fleet.network.kill_server(fleet.now, server),
+        Fault::Kill => fleet.kill_server(server),
         Fault::Pause => fleet.network.paused_servers.extend([server]),
         Fault::LoseWan => fleet.network.servers_without_wan.extend([server]),
     }
@@ -260,18 +259,14 @@ fn random_faults_leave_no_gap_duplicate_or_stuck_server() {
         let mut random = SmallRng::seed_from_u64(seed);
         let has_hubs = seed % 2 == 1;
         let mut fleet = if has_hubs {
-            Fleet::start_with_hubs(5, random.random_range(4..7), 2, Network::default())
+            Fleet::start_with_hubs(5, random.random_range(4..7), 2, Vec::new())
         } else {
             Fleet::start_with_history(2, random.random_range(4..12), random.random_range(0..4000))
         };
         for _ in 0..150 {
             run_random_step(&mut fleet, &mut random);
         }
-        fleet.network.paused_servers.clear();
-        fleet.network.servers_without_wan.clear();
-        for server in fleet.network.dead_servers.clone() {
-            fleet.restart_agent(server.0 as usize, LogState::default());
-        }
+        fleet.end_faults();
         fleet.wait_until_current(Duration::from_secs(5));
         if has_hubs {
             fleet.run_for(Duration::from_secs(45));
@@ -357,9 +352,11 @@ fn a_new_leader_continues_the_stream_unasked() {
     assert_eq!(fleet.replicas[1].get_statistics().feed.subscriber_count, 3);
     fleet.run_for(Duration::from_secs(1));
     assert!(
-        fleet.replicas[2..]
-            .iter()
-            .all(|it| it.get_statistics().feed.subscriber_count == 0)
+        (2..REPLICA_COUNT).all(|index| fleet.replicas[index]
+            .get_statistics()
+            .feed
+            .subscriber_count
+            == 0)
     );
 }
 

@@ -1,27 +1,28 @@
-//! The real servers and clients in virtual time, over modelled consensus, 200 ms between sites.
+//! The real servers and clients in the simulator, 200 ms between sites.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
+use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use flooddrop_core::{
-    Endpoint, FeatureLevel, MonotonicTime, PeerIdentity, RequestKey, Role, RuleId, ServerId,
-    SimulatedStreamKey, SiteId, StreamSigner, rank_servers,
+    Endpoint, FeatureLevel, LinkCommand, MonotonicTime, PeerIdentity, RequestKey, Role, RuleId,
+    ServerId, SimulatedStreamKey, SiteId, StreamSigner, rank_servers,
 };
 use flooddrop_log::{
     Change, ClientConfig, ClientEvent, Command, Cursor, Genesis, LogClient, LogServer, LogState,
     Operation, RELAY_RANKING_SEED, Reply, Request, RequestId, ServerConfig, StateMachine,
 };
+use flooddrop_simulator::{Fault, FleetConfig, HostIndex, LinkModel, Simulation};
 
 use crate::fixture::{START_UNIX_MS, TestLog, build_genesis, build_policy};
-use crate::network::{Network, WAN_DELAY};
 
 pub(crate) const OPERATOR_TOKEN: &str = "operator-token";
 pub(crate) const REPLICA_COUNT: usize = 5;
-const FIRST_REPLICA_NUMBER: usize = 10_000;
+pub(crate) const WAN_DELAY: Duration = Duration::from_millis(100);
+const FIRST_REPLICA_NUMBER: usize = FleetConfig::FIRST_REPLICA_ID as usize;
+/// The agents run this often.
 const STEP: Duration = Duration::from_millis(2);
 
 fn build_endpoint(role: Role, site: usize, server: usize) -> Endpoint {
@@ -106,25 +107,51 @@ impl Agent {
     }
 }
 
+/// The simulation, which runs the replicas and the network. An index selects a started replica.
+pub(crate) struct Replicas(Simulation);
+
+impl Replicas {
+    fn get_host(&self, index: usize) -> HostIndex {
+        self.0.config().replicas().nth(index).unwrap()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &LogServer> {
+        (self.0.config().replicas()).filter_map(|host| self.0.find_server(host))
+    }
+}
+
+impl Index<usize> for Replicas {
+    type Output = LogServer;
+
+    fn index(&self, index: usize) -> &LogServer {
+        self.0.find_server(self.get_host(index)).unwrap()
+    }
+}
+
+impl IndexMut<usize> for Replicas {
+    fn index_mut(&mut self, index: usize) -> &mut LogServer {
+        self.0.find_server_mut(self.get_host(index)).unwrap()
+    }
+}
+
 pub(crate) struct Fleet {
     pub(crate) now: MonotonicTime,
-    pub(crate) network: Network,
-    pub(crate) replicas: Vec<LogServer>,
+    pub(crate) network: LinkModel,
+    pub(crate) replicas: Replicas,
     pub(crate) agents: Vec<Agent>,
     pub(crate) leader_index: usize,
     /// The highest level that an entry has required.
     pub(crate) max_required_level: FeatureLevel,
     /// The key of replicas that start from now on.
     pub(crate) signer: Arc<dyn StreamSigner>,
+    /// No entry is committed sooner after its append.
     pub(crate) commit_latency: Duration,
-    /// Whether entries overtake the queue of the leader's link.
-    pub(crate) has_raft_priority: bool,
     /// Limits the throughput of consensus, in bytes before compression.
     pub(crate) commit_time_per_byte: Duration,
-    /// The leader's entries, with the times at which a majority has them.
-    uncommitted_entries: VecDeque<(MonotonicTime, Bytes)>,
-    /// The committed entries that each replica has yet to apply, with their arrival times.
-    unapplied_entries: [VecDeque<(MonotonicTime, Bytes)>; REPLICA_COUNT],
+    /// The number of entries that the leader may commit, and from when it may commit each later one.
+    commit_schedule: (usize, VecDeque<MonotonicTime>),
+    /// What the agents have sent since the last step.
+    link_commands: Vec<(HostIndex, LinkCommand)>,
     servers_per_site: usize,
     first_machine: StateMachine,
     pub(crate) history_bytes: usize,
@@ -171,10 +198,11 @@ impl Fleet {
         site_count: usize,
         servers_per_site: usize,
         hub_count: usize,
-        network: Network,
+        site_rtts: Vec<Vec<Duration>>,
     ) -> Self {
         Self::start_custom(site_count, servers_per_site, |fleet| {
-            (fleet.hub_count, fleet.network) = (hub_count, network);
+            fleet.hub_count = hub_count;
+            fleet.replicas.0.set_site_rtts(site_rtts);
         })
     }
 
@@ -185,17 +213,24 @@ impl Fleet {
     ) -> Self {
         let mut fleet = Self {
             now: MonotonicTime::ZERO,
-            network: Network::default(),
-            replicas: Vec::new(),
+            network: LinkModel::default(),
+            replicas: Replicas(Simulation::new(FleetConfig {
+                site_count: site_count.try_into().unwrap(),
+                servers_per_site: servers_per_site.try_into().unwrap(),
+                replica_count: REPLICA_COUNT.try_into().unwrap(),
+                wan_rtt: WAN_DELAY * 2,
+                generates_traffic: false,
+                is_log_only: true,
+                ..FleetConfig::default()
+            })),
             agents: Vec::new(),
             leader_index: 0,
             max_required_level: FeatureLevel::V1,
             signer: Arc::new(SimulatedStreamKey::default()),
             commit_latency: WAN_DELAY * 2,
-            has_raft_priority: false,
             commit_time_per_byte: Duration::ZERO,
-            uncommitted_entries: VecDeque::new(),
-            unapplied_entries: Default::default(),
+            commit_schedule: Default::default(),
+            link_commands: Vec::new(),
             servers_per_site,
             history_bytes: ClientConfig::DEFAULT_HISTORY_BYTES,
             hub_count: 0,
@@ -219,10 +254,8 @@ impl Fleet {
         machine: &StateMachine,
         epoch: u64,
     ) {
-        self.replicas.clear();
         for index in 0..REPLICA_COUNT {
             let server = build_replica_endpoint(index).identity.server;
-            self.restart_server(server);
             let config = ServerConfig {
                 server,
                 genesis: genesis.clone(),
@@ -234,27 +267,55 @@ impl Fleet {
             let mut replica = LogServer::new(config, self.now);
             replica.install_snapshot(self.now, machine.clone());
             replica.set_epoch(epoch);
-            self.replicas.push(replica);
-            self.unapplied_entries[index].clear();
+            let host = self.replicas.get_host(index);
+            self.replicas.0.replace_server(host, replica);
         }
         self.elect_leader(0);
     }
 
-    fn restart_server(&mut self, server: ServerId) {
-        self.network.kill_server(self.now, server);
-        self.network.dead_servers.remove(&server);
+    fn get_host(&self, server: ServerId) -> HostIndex {
+        self.replicas.0.config().resolve_server(server)
+    }
+
+    pub(crate) fn kill_server(&mut self, server: ServerId) {
+        self.run_simulation(Duration::ZERO);
+        self.replicas
+            .0
+            .inject_fault(Fault::Kill(self.get_host(server)));
+    }
+
+    pub(crate) fn is_running(&self, server: ServerId) -> bool {
+        self.replicas.0.is_running(self.get_host(server))
+            && !self.network.paused_servers.contains(&server)
+    }
+
+    pub(crate) fn count_queued_bytes(&self, server: ServerId) -> usize {
+        self.replicas.0.count_queued_bytes(self.get_host(server))
     }
 
     pub(crate) fn restart_agent(&mut self, index: usize, state: LogState) {
-        self.restart_server(get_agent_id(index));
+        self.kill_server(get_agent_id(index));
+        (self.replicas.0).inject_fault(Fault::Restart(self.get_host(get_agent_id(index))));
         self.agents[index] = self.build_agent(index, state);
     }
 
+    /// Resumes the paused agents, restores their WAN, and restarts the killed ones with empty disks.
+    pub(crate) fn end_faults(&mut self) {
+        self.network.paused_servers.clear();
+        self.network.servers_without_wan.clear();
+        for index in 0..self.agents.len() {
+            if !self.is_running(get_agent_id(index)) {
+                self.restart_agent(index, LogState::default());
+            }
+        }
+    }
+
+    /// The previous leader's uncommitted entries are lost.
     pub(crate) fn elect_leader(&mut self, leader_index: usize) {
-        self.uncommitted_entries.clear();
-        self.replicas[self.leader_index].set_leader(self.now, false);
-        self.replicas[leader_index].set_leader(self.now, true);
-        self.leader_index = leader_index;
+        let host = self.replicas.get_host(leader_index);
+        self.replicas.0.force_election(host);
+        let length = self.replicas.0.iter_entries(host, 0).count();
+        (self.leader_index, self.commit_schedule) = (leader_index, (length, VecDeque::new()));
     }
 
     pub(crate) fn get_site_agents(&self, site: usize) -> Range<usize> {
@@ -351,7 +412,7 @@ impl Fleet {
     pub(crate) fn iter_running_clients(&self) -> impl Iterator<Item = &LogClient> {
         let agents = self.agents.iter().enumerate();
         agents
-            .filter(|(index, _)| self.network.is_running(get_agent_id(*index)))
+            .filter(|(index, _)| self.is_running(get_agent_id(*index)))
             .map(|(_, agent)| &agent.client)
     }
 
@@ -391,97 +452,47 @@ impl Fleet {
     }
 
     fn run_step(&mut self) {
-        self.now += STEP;
-        for (receiver, event) in self.network.take_due_events(self.now) {
-            let number = receiver.server.0 as usize;
-            if receiver.role == Role::Replica {
-                self.replicas[number - FIRST_REPLICA_NUMBER].handle_link_event(self.now, event);
-            } else {
-                self.agents[number]
-                    .client
-                    .handle_link_event(self.now, event);
-                self.agents[number].check_events();
-            }
-        }
-        (0..REPLICA_COUNT).for_each(|index| self.run_replica(index));
+        self.run_simulation(STEP);
+        self.schedule_commits();
         (0..self.agents.len()).for_each(|index| self.run_agent(index));
     }
 
-    fn run_replica(&mut self, index: usize) {
-        let (now, identity, replica) = (
-            self.now,
-            build_replica_endpoint(index).identity,
-            &mut self.replicas[index],
+    fn run_simulation(&mut self, duration: Duration) {
+        let (simulation, commands) = (
+            &mut self.replicas.0,
+            std::mem::take(&mut self.link_commands),
         );
-        if !self.network.is_running(identity.server) {
-            return;
-        }
-        while let Some((_, entry)) = self
-            .uncommitted_entries
-            .pop_front_if(|(time, _)| index == self.leader_index && *time <= now)
-        {
-            for (other_index, entries) in self.unapplied_entries.iter_mut().enumerate() {
-                entries.push_back((
-                    if other_index == index {
-                        now
-                    } else {
-                        now + WAN_DELAY
-                    },
-                    entry.clone(),
-                ));
-            }
-        }
-        while let Some((arrival_time, entry)) =
-            self.unapplied_entries[index].pop_front_if(|(time, _)| *time <= now)
-        {
-            replica.apply(now, &entry).unwrap();
-            replica.confirm_read(now, arrival_time - WAN_DELAY * 3);
-        }
-        if replica.poll_timeout() <= now {
-            replica.handle_timeout(now);
-            while let Some(entry) = replica.poll_command(now) {
-                let command = Command::decode(&entry).unwrap();
-                let (level, byte_count) = (
-                    command.required_level,
-                    postcard::serialized_size(&command).unwrap(),
-                );
-                self.max_required_level = self.max_required_level.max(level);
-                let previous_time = self
-                    .uncommitted_entries
-                    .back()
-                    .map_or(now, |(time, _)| *time);
-                let duration = self.commit_time_per_byte.mul_f64(byte_count as f64);
-                let raft_bytes = entry.len() * (REPLICA_COUNT - 1);
-                let sent_at = self.network.reserve_egress(now, identity, raft_bytes);
-                let sent_at = if self.has_raft_priority { now } else { sent_at };
-                self.uncommitted_entries.push_back((
-                    previous_time.max(sent_at + self.commit_latency) + duration,
-                    entry,
-                ));
-            }
-            assert!(
-                replica.poll_timeout() > now,
-                "the replica's timer would spin"
-            );
-        }
-        while let Some(command) = replica.poll_link_command() {
-            self.network.execute_command(now, identity, command);
-        }
-        if let Some(requests) = replica.poll_forwarded_requests() {
-            self.replicas[self.leader_index]
-                .handle_forwarded_requests(now, &requests)
-                .unwrap();
+        let events = simulation.run_with_links(&mut self.network, commands, duration);
+        self.now = simulation.now();
+        for (host, event) in events {
+            let agent = &mut self.agents[usize::from(host)];
+            agent.client.handle_link_event(self.now, event);
+            agent.check_events();
         }
     }
 
+    fn schedule_commits(&mut self) {
+        let leader = self.replicas.get_host(self.leader_index);
+        let (length, times) = &mut self.commit_schedule;
+        for (append_time, entry) in self.replicas.0.iter_entries(leader, *length + times.len()) {
+            let command = Command::decode(entry).unwrap();
+            self.max_required_level = self.max_required_level.max(command.required_level);
+            let byte_count = postcard::serialized_size(&command).unwrap();
+            let time = (append_time + self.commit_latency).max(*times.back().unwrap_or(&self.now));
+            times.push_back(time + self.commit_time_per_byte.mul_f64(byte_count as f64));
+        }
+        while times.pop_front_if(|time| *time <= self.now).is_some() {
+            *length += 1;
+        }
+        self.replicas.0.limit_commits(leader, *length);
+    }
+
     fn run_agent(&mut self, index: usize) {
-        let (identity, agent) = (
-            self.build_agent_endpoint(index).identity,
-            &mut self.agents[index],
-        );
-        if !self.network.is_running(identity.server) {
+        let server = get_agent_id(index);
+        if !self.is_running(server) {
             return;
         }
+        let (host, agent) = (self.get_host(server), &mut self.agents[index]);
         if agent.client.poll_timeout() <= self.now {
             agent.client.handle_timeout(self.now);
             assert!(
@@ -490,8 +501,7 @@ impl Fleet {
             );
         }
         agent.check_events();
-        while let Some(command) = agent.client.poll_link_command() {
-            self.network.execute_command(self.now, identity, command);
-        }
+        let commands = std::iter::from_fn(|| agent.client.poll_link_command());
+        (self.link_commands).extend(commands.map(|command| (host, command)));
     }
 }

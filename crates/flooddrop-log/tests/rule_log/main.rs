@@ -15,7 +15,6 @@ mod fuzz;
 mod inventory;
 mod lifecycle;
 mod lifecycle_model;
-mod network;
 mod preconditions;
 mod requests;
 mod sets;

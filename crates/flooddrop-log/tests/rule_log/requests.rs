@@ -425,11 +425,8 @@ fn a_forwarded_write_is_repeated_after_a_handover_or_a_failed_forward() {
             is_forwarding(&fleet.replicas[0])
         });
         fleet.elect_leader(1);
-        let follower = fleet
-            .replicas
-            .iter_mut()
-            .find(|replica| is_forwarding(replica));
-        notify_follower(follower.unwrap(), fleet.now);
+        let follower = fleet.replicas.iter().position(is_forwarding);
+        notify_follower(&mut fleet.replicas[follower.unwrap()], fleet.now);
         fleet.wait_for_reply(0, id).unwrap();
     }
 }

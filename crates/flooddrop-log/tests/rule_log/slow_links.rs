@@ -11,7 +11,6 @@ use rand::{RngExt, SeedableRng};
 
 use crate::fixture::build_create;
 use crate::fleet::{Fleet, OPERATOR_TOKEN, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
-use crate::network::Network;
 
 /// Returns an import whose addresses do not compress.
 pub(crate) fn build_random_import(rule_count: u64) -> Operation {
@@ -140,7 +139,7 @@ fn a_relay_that_falls_behind_on_its_own_link_is_replaced() {
 
 #[test]
 fn a_hub_that_falls_behind_is_left() {
-    let mut fleet = Fleet::start_with_hubs(10, 1, 3, Network::default());
+    let mut fleet = Fleet::start_with_hubs(10, 1, 3, Vec::new());
     fleet.network.slow_senders = list_replica_ids();
     let hub = fleet.agents[9]
         .client

@@ -260,9 +260,7 @@ fn a_slow_subscriber_holds_a_bounded_queue_and_delays_no_other() {
         fleet.execute_operation(ranked[0], operation).unwrap();
         fleet.wait_until_current(Duration::from_millis(10));
     }
-    assert!(
-        (4 << 20..6 << 20).contains(&fleet.network.count_queued_bytes(get_agent_id(ranked[2])))
-    );
+    assert!((4 << 20..6 << 20).contains(&fleet.count_queued_bytes(get_agent_id(ranked[2]))));
     fleet.network.paused_servers.clear();
     fleet.wait_until_current(CATCH_UP_TIMEOUT);
 }

@@ -221,7 +221,7 @@ fn an_import_is_saved_whole_whenever_the_leader_fails() {
         while !fleet.agents[0].replies.contains_key(&id) {
             if fleet.now - start == Duration::from_millis(failure_delay_ms) {
                 let leader = build_replica_endpoint(0).identity.server;
-                fleet.network.kill_server(fleet.now, leader);
+                fleet.kill_server(leader);
                 fleet.elect_leader(1);
                 // A replica that starts from a snapshot has the parts too.
                 let machine = fleet.copy_leader_machine();

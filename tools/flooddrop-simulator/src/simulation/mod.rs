@@ -2,6 +2,7 @@
 
 mod agent;
 mod fault;
+mod log_only;
 mod observation;
 mod onset;
 mod recovery;
@@ -11,7 +12,7 @@ mod saturation;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flooddrop_core::{MonotonicTime, Revision, Sample};
+use flooddrop_core::{LinkEvent, MonotonicTime, Revision, Sample};
 use flooddrop_log::RequestId;
 use flooddrop_node::{EnforcementLevel, FleetLayout, Node, StoredState};
 
@@ -51,6 +52,8 @@ enum Process {
     #[default]
     Stopped,
     Agent(Box<Agent>),
+    /// An agent that the caller runs.
+    LogClient,
     Replica(Box<Replica>),
 }
 
@@ -113,6 +116,8 @@ pub struct Simulation {
     election_time: Option<MonotonicTime>,
     latest_term: u64,
     history: History,
+    /// What the agents that the caller runs have yet to receive.
+    agent_events: Vec<(HostIndex, LinkEvent)>,
 }
 
 impl Simulation {
@@ -127,6 +132,7 @@ impl Simulation {
             active_mask: 0,
             election_time: Some(MonotonicTime::ZERO),
             latest_term: 0,
+            agent_events: Vec::new(),
             history: History {
                 batches: vec![Vec::new(); config.agents().len()],
                 servers_per_site: config.servers_per_site.into(),
@@ -251,10 +257,13 @@ impl Simulation {
         let state = self.get_host_mut(host);
         state.start_time = now;
         state.start_count += 1;
-        self.get_host_mut(host).process = if self.config.agents().contains(&host) {
-            Process::Agent(Box::new(self.create_agent(host)))
-        } else {
-            Process::Replica(Box::new(self.create_replica(host)))
+        self.get_host_mut(host).process = match (
+            self.config.agents().contains(&host),
+            self.config.is_log_only,
+        ) {
+            (true, false) => Process::Agent(Box::new(self.create_agent(host))),
+            (true, true) => Process::LogClient,
+            (false, _) => Process::Replica(Box::new(self.create_replica(host))),
         };
         self.history.start_times.push((host, now));
         self.record_agent_start(host);
@@ -276,7 +285,19 @@ impl Simulation {
         let unix_ms = state.read_wall_clock_ms(self.scheduler.now);
         match &mut state.process {
             Process::Stopped => return,
-            Process::Replica(replica) => replica.handle_input(now, &mut state.replica_disk, input),
+            Process::LogClient => {
+                if let Input::Link(_, event) = input {
+                    self.agent_events.push((host, event));
+                }
+                return;
+            }
+            Process::Replica(replica) => {
+                let is_deferred = self.config.is_log_only && matches!(input, Input::Link(..));
+                replica.handle_input(now, &mut state.replica_disk, input);
+                if is_deferred {
+                    return;
+                }
+            }
             Process::Agent(agent) => {
                 agent.node.set_wall_clock(now, unix_ms);
                 agent.deliver_samples(now);
@@ -306,7 +327,9 @@ impl Simulation {
         self.drain_replica_outputs(host);
         let state = &mut self.hosts[usize::from(host)];
         let timeout = match &state.process {
-            Process::Stopped => return,
+            Process::Stopped | Process::LogClient => return,
+            // It runs at the end of each of the caller's steps.
+            Process::Replica(_) if self.config.is_log_only => return,
             Process::Agent(agent) => agent.node.poll_timeout(),
             Process::Replica(replica) => replica.server.poll_timeout(),
         };

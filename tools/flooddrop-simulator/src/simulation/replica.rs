@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 
 use super::{OPERATOR_TOKEN, Process, Simulation};
 use crate::consensus::{ConsensusMessage, Replica};
-use crate::network::LinkService;
+use crate::network::{LOG_ONLY_SYNC_DURATION, LinkService};
 use crate::scheduler::{Input, Task};
 use crate::{HostIndex, PlantedBug};
 
@@ -65,18 +65,21 @@ impl Simulation {
             self.network
                 .execute_command(&mut self.scheduler, host, LinkService::Log, command);
         }
-        for (peer, message) in replica.outbox.drain(..) {
+        let mut messages = std::mem::take(&mut replica.outbox);
+        messages.retain(|(peer, message)| {
             // A reply returns on the connection that its recipient opened.
             let is_reply = matches!(message, ConsensusMessage::Acknowledge { .. });
-            if !self.network.is_blocked(host, peer)
-                && (is_reply || !self.network.blocked_ports.contains(&peer))
-            {
-                self.network
-                    .send_consensus_message(&mut self.scheduler, host, peer, message);
-            }
-        }
+            !self.network.is_blocked(host, *peer)
+                && (is_reply || !self.network.blocked_ports.contains(peer))
+        });
+        (self.network).send_consensus_messages(&mut self.scheduler, host, messages);
         if std::mem::take(&mut replica.needs_sync) {
-            let delay = self.scheduler.draw_micros(500..5000);
+            // The caller of a log-only fleet delays the commits itself.
+            let delay = if self.config.is_log_only {
+                LOG_ONLY_SYNC_DURATION
+            } else {
+                self.scheduler.draw_micros(500..5000)
+            };
             self.scheduler
                 .schedule_task(delay, Task::Deliver(host, Input::Synced));
         }
@@ -145,6 +148,9 @@ impl Simulation {
                 self.poll_replica_logs(host);
             }
         }
+        if self.config.is_log_only {
+            return;
+        }
         // A leader whose port is blocked steps down.
         if let Some(leader) = self.find_leader()
             && !self.network.blocked_ports.contains(&leader)
@@ -192,13 +198,21 @@ impl Simulation {
         let Some((leader, voters)) = elections.choose(&mut self.scheduler.rng) else {
             return;
         };
+        self.start_term(*leader, voters.iter().copied());
+    }
+
+    pub(super) fn start_term(
+        &mut self,
+        leader: HostIndex,
+        voters: impl Iterator<Item = HostIndex>,
+    ) {
         self.latest_term += 1;
         self.write_trace(format_args!(
             "host {leader}: leader of term {}",
             self.latest_term
         ));
         for voter in voters {
-            let state = &mut self.hosts[usize::from(*voter)];
+            let state = &mut self.hosts[usize::from(voter)];
             let now = state.read_monotonic_clock(self.scheduler.now);
             if let Process::Replica(replica) = &mut state.process {
                 replica.adopt_term(now, &mut state.replica_disk, self.latest_term);
@@ -206,7 +220,7 @@ impl Simulation {
                     replica.become_leader(now, &state.replica_disk);
                 }
             }
-            self.drain_outputs(*voter);
+            self.drain_outputs(voter);
         }
     }
 

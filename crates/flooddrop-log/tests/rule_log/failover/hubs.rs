@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use flooddrop_core::SiteId;
 use flooddrop_log::{LogState, Operation};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -12,7 +11,6 @@ use rand::{RngExt, SeedableRng};
 use super::{Fault, count_sent_snapshots, count_streams, inject_fault};
 use crate::fixture::*;
 use crate::fleet::{Fleet, REPLICA_COUNT, build_replica_endpoint, get_agent_id};
-use crate::network::Network;
 use crate::slow_links::{build_random_import, count_compressed_bytes};
 
 const SITE_COUNT: usize = 20;
@@ -20,8 +18,8 @@ const HUB_COUNT: usize = 4;
 const SERVERS_PER_SITE: usize = 5;
 const LAST_AGENT: usize = SITE_COUNT * SERVERS_PER_SITE - 1;
 
-fn start_fleet(network: Network) -> Fleet {
-    Fleet::start_with_hubs(SITE_COUNT, SERVERS_PER_SITE, HUB_COUNT, network)
+fn start_fleet(site_rtts: Vec<Vec<Duration>>) -> Fleet {
+    Fleet::start_with_hubs(SITE_COUNT, SERVERS_PER_SITE, HUB_COUNT, site_rtts)
 }
 
 const fn list_agents(sites: Range<usize>) -> Range<usize> {
@@ -49,7 +47,7 @@ fn measure_propagation(fleet: &mut Fleet, sites: Range<usize>, timeout_ms: u64) 
     fleet.submit_operation(LAST_AGENT, build_proposal(NARROW_MATCH));
     fleet.wait_until(Duration::from_millis(timeout_ms), |fleet| {
         list_agents(sites.clone()).all(|index| {
-            !fleet.network.is_running(get_agent_id(index))
+            !fleet.is_running(get_agent_id(index))
                 || fleet.agents[index].client.state().rules().len() == 1
         })
     })
@@ -57,7 +55,7 @@ fn measure_propagation(fleet: &mut Fleet, sites: Range<usize>, timeout_ms: u64) 
 
 #[test]
 fn replicas_serve_only_the_hubs_and_hubs_spread_their_sites() {
-    let mut fleet = start_fleet(Network::default());
+    let mut fleet = start_fleet(Vec::new());
     measure_propagation(&mut fleet, 0..SITE_COUNT, 520);
     assert_eq!(
         fleet.replicas[0].get_statistics().feed.subscriber_count,
@@ -78,13 +76,15 @@ fn replicas_serve_only_the_hubs_and_hubs_spread_their_sites() {
 
 #[test]
 fn a_site_streams_from_the_hub_of_its_region() {
-    let mut network = Network::default();
-    network.regions = (0..)
-        .map(SiteId)
-        .zip((0..HUB_COUNT).cycle())
-        .take(SITE_COUNT)
-        .collect();
-    let mut fleet = start_fleet(network);
+    let get_rtt = |left, right| {
+        Duration::from_millis(if left % HUB_COUNT == right % HUB_COUNT {
+            20
+        } else {
+            200
+        })
+    };
+    let list_rtts = |left| (0..SITE_COUNT).map(|right| get_rtt(left, right)).collect();
+    let mut fleet = start_fleet((0..SITE_COUNT).map(list_rtts).collect());
     for site in HUB_COUNT..SITE_COUNT {
         assert_eq!(get_source_site(&fleet, site), site % HUB_COUNT);
     }
@@ -104,7 +104,7 @@ fn no_particular_hub_is_needed() {
         (Fault::Kill, 2 * HUB_COUNT, 1200),
         (Fault::Pause, 2 * HUB_COUNT, 3000),
     ] {
-        let mut fleet = start_fleet(Network::default());
+        let mut fleet = start_fleet(Vec::new());
         fail_sites(&mut fleet, fault, 0..site_count);
         let delay = measure_propagation(&mut fleet, site_count..SITE_COUNT, 5000);
         println!(
@@ -121,11 +121,7 @@ fn no_particular_hub_is_needed() {
             let mut agents = fleet.agents[list_agents(site_count..SITE_COUNT)].iter();
             assert!(agents.all(|it| it.client.get_status(fleet.now).tick_age_ms < Some(400)));
         }
-        fleet.network.paused_servers.clear();
-        fleet.network.servers_without_wan.clear();
-        for server in fleet.network.dead_servers.clone() {
-            fleet.restart_agent(server.0 as usize, LogState::default());
-        }
+        fleet.end_faults();
         fleet.wait_until_current(Duration::from_secs(3));
         fleet.wait_until(Duration::from_secs(30), |fleet| {
             count_streams(fleet) == HUB_COUNT
@@ -135,7 +131,7 @@ fn no_particular_hub_is_needed() {
 
 #[test]
 fn a_hub_that_has_lost_only_the_replicas_is_left() {
-    let mut fleet = start_fleet(Network::default());
+    let mut fleet = start_fleet(Vec::new());
     for index in 0..REPLICA_COUNT {
         let replica = build_replica_endpoint(index).identity.server;
         let cuts = list_agents(0..1).map(|agent| (replica, get_agent_id(agent)));
@@ -148,7 +144,7 @@ fn a_hub_that_has_lost_only_the_replicas_is_left() {
 fn an_election_does_not_restart_the_wait_for_a_hub() {
     for fault in [Fault::Pause, Fault::LoseWan] {
         for delay_ms in [1000, 1500, 2000, 2500] {
-            let mut fleet = start_fleet(Network::default());
+            let mut fleet = start_fleet(Vec::new());
             fail_sites(&mut fleet, fault, 0..2 * HUB_COUNT);
             fleet.submit_operation(LAST_AGENT, build_create(1));
             fleet.run_for(Duration::from_millis(delay_ms));
@@ -166,7 +162,7 @@ fn an_election_does_not_restart_the_wait_for_a_hub() {
 
 #[test]
 fn an_old_snapshot_does_not_restart_the_wait_for_a_hub() {
-    let mut fleet = start_fleet(Network::default());
+    let mut fleet = start_fleet(Vec::new());
     for index in 0..REPLICA_COUNT {
         let replica = build_replica_endpoint(index).identity.server;
         let cuts = list_agents(0..2 * HUB_COUNT).map(|agent| (replica, get_agent_id(agent)));
@@ -189,7 +185,7 @@ fn an_old_snapshot_does_not_restart_the_wait_for_a_hub() {
 #[test]
 fn an_election_moves_no_site_and_opens_no_connection() {
     for fault in [Fault::Kill, Fault::Pause] {
-        let mut fleet = start_fleet(Network::default());
+        let mut fleet = start_fleet(Vec::new());
         let list_sources = |fleet: &Fleet| {
             let agents = fleet.agents[list_agents(HUB_COUNT..SITE_COUNT)].iter();
             agents
@@ -242,7 +238,7 @@ fn starve_agents(fleet: &mut Fleet, sites: Range<usize>, max_delay_ms: u64) -> u
 
 #[test]
 fn a_hub_that_lacks_cpu_time_is_left() {
-    let mut fleet = start_fleet(Network::default());
+    let mut fleet = start_fleet(Vec::new());
     let max_lag_ms = starve_agents(&mut fleet, 0..1, 200);
     // Two WAN hops, and the interval between ticks.
     assert!(max_lag_ms <= 300, "{max_lag_ms} ms");
@@ -252,7 +248,7 @@ fn a_hub_that_lacks_cpu_time_is_left() {
 #[test]
 fn agents_that_lack_cpu_time_add_no_load() {
     for max_delay_ms in [200, 500, 1500, 3000] {
-        let mut fleet = start_fleet(Network::default());
+        let mut fleet = start_fleet(Vec::new());
         fleet.network.wan_handshake_count = 0;
         starve_agents(&mut fleet, 0..SITE_COUNT, max_delay_ms);
         let statistics = fleet.replicas[0].get_statistics();
@@ -270,7 +266,7 @@ fn agents_that_lack_cpu_time_add_no_load() {
 
 #[test]
 fn an_overloaded_log_gets_no_further_stream() {
-    let mut fleet = start_fleet(Network::default());
+    let mut fleet = start_fleet(Vec::new());
     fleet.network.slow_senders = (0..REPLICA_COUNT)
         .map(|it| build_replica_endpoint(it).identity.server)
         .collect();
@@ -290,7 +286,7 @@ fn an_overloaded_log_gets_no_further_stream() {
 
 #[test]
 fn an_empty_fleet_takes_one_snapshot_for_each_site() {
-    let mut fleet = start_fleet(Network::default());
+    let mut fleet = start_fleet(Vec::new());
     fleet
         .execute_operation(0, build_random_import(30_000))
         .unwrap();
@@ -314,7 +310,7 @@ fn an_empty_fleet_takes_one_snapshot_for_each_site() {
 
 #[test]
 fn a_hub_forwards_a_record_before_it_has_all_of_it() {
-    let mut fleet = Fleet::start_with_hubs(3, 2, 1, Network::default());
+    let mut fleet = Fleet::start_with_hubs(3, 2, 1, Vec::new());
     fleet.network.slow_senders = [build_replica_endpoint(0).identity.server].into();
     fleet.network.slow_bytes_per_ms = 400;
     fleet.network.wan_egress.clear();
@@ -329,7 +325,7 @@ fn a_hub_forwards_a_record_before_it_has_all_of_it() {
 
 #[test]
 fn every_site_learns_of_a_divergence_and_adopts_the_log() {
-    let mut fleet = start_fleet(Network::default());
+    let mut fleet = start_fleet(Vec::new());
     let backup = fleet.copy_leader_machine();
     fleet.execute_operation(0, build_import(5)).unwrap();
     fleet.wait_until_current(Duration::from_secs(1));
