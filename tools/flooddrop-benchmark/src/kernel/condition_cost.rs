@@ -111,7 +111,7 @@ impl Case {
         Prefix::new(self.family, first_address + offset, u8::MAX)
     }
 
-    /// Returns the rules, or with `is_baseline` drop rules for their header conditions.
+    /// Returns the rules, or with `is_baseline` one drop rule for each of their distinct header conditions.
     fn build_rules(self, is_baseline: bool) -> Result<Vec<FilterChange>> {
         let build_rule = |number: u32| {
             let conditions = (self.conditions.replace('N', &number.to_string()))
@@ -139,7 +139,12 @@ impl Case {
                 observe: is_baseline && !self.is_dropped,
             })
         };
-        (0..self.rule_count).map(build_rule).collect()
+        let count = if is_baseline {
+            self.victim_count
+        } else {
+            self.rule_count
+        };
+        (0..count).map(build_rule).collect()
     }
 
     fn generate_frames(self, prefixes: &[Prefix], random: &mut SmallRng) -> Result<Vec<Vec<u8>>> {
