@@ -1,7 +1,8 @@
 # Admission control
 
-Figures are from `benchmarks/run saturation`, in the development profile, **on a 32-core VM with a load average of 30 to 110**. Its servers are scaled down to about 37 kpps
-(9 kpps for a crowd), floods last 5 s, and no physical card was measured. Cells are the median and range of 3 trials unless they say otherwise.
+Figures are from `benchmarks/run saturation`. Its servers are scaled down to about 37 kpps (8 kpps for a crowd), floods last 5 s, and no physical card was measured.
+Cells are the median and range of 3 trials unless they say otherwise. "Results" has release builds on an otherwise idle 32-core VM (AMD EPYC), with five trials at a time on separate cores.
+"What each change gained" has development builds at a load average of 30 to 110.
 
 ## The problem
 
@@ -29,44 +30,51 @@ And it lags by the 2 to 4 ms in which interrupts poll, so it cannot clock the sh
 
 ## Results
 
-One server, with a real-time poll thread on its own processor. Rows marked † precede the last two changes below.
+The load is 5 times the capacity unless a row gives another. A real-time thread polls each queue, on its own processor, except in the rows that say `softirq`. Bold misses a target.
 
 | load | measure | without | with |
 | --- | --- | --- | --- |
-| Bare SYN at 5x † | on time, % | 99.4 (98.9-99.5) | 99.4 (99.1-99.5) |
-| Pulses of 50 ms | on time, % | 97.7 (97.7-98.1) | 99.4 (99.1-99.5) |
-| Copies of queries at 5x † | known clients on time, % | 11.0 (6.1-19.0) | **97.0 (96.2-97.4)** |
-| The same † | an operator's rule, ms | 139 (31-144) | 18 (7-25) |
-| Copies of SYNs, with their challenge † | on time, % | 82.4 (80.7-88.7) | 84.3 (77.3-93.1) |
-| A TCP crowd at 100% † | the crowd on time, % | 66 (54-73) | 84 (77-95), nothing shed |
-| A TCP crowd at 200% † | the crowd on time, % | 12 (11-19) | 20 (14-22), nothing shed |
-| First-time queries at 90% | packets shed | | 0 (0-0) |
-| First-time queries at 200% | known clients on time, % | 28.8 (one trial) | 99.9 (99.8-99.9) |
-| The same | the queries admitted, % | 46.6 (one trial) | **38.9 (38.7-39.2)** |
+| Bare SYN | site's rule, ms | 32 (24-51) | 33 (27-33) |
+| | on time, % | 99.3 (99.0-99.6) | 99.6 (99.6-99.7) |
+| Bare SYN, three servers | site's rule, ms | 160 (88-198) | 54 (41-91) |
+| | on time, % | **97.1 (96.4-98.5)** | 99.4 (99.3-99.6) |
+| Pulses of 50 ms | on time, % | **98.3 (97.3-98.8)** | 99.5 (**98.7**-99.5) |
+| Pulses, three servers | site's rule, ms | 90 (73-**278**) | 85 (66-86) |
+| | on time, % | **91.7 (85.8-92.6)** | 99.4 (99.3-99.4) |
+| Copies of queries | known clients on time, % | **5.7 (4.4-6.1)** | **98.9 (97.0-98.9)** |
+| | an operator's rule, ms | 53 (43-405) | 5 (5-6) |
+| The same, three servers | known clients on time, % | **10.0 (8.5-11.2)** | **98.3 (98.3-98.5)** |
+| | an operator's rule, ms | 99 (77-101) | 16 (15-20) |
+| The same, `softirq` | known clients on time, % | **0.2 (0.2-0.3)** | 100 (100-100) |
+| | an operator's rule, ms | 648 (602-805) | 5 (5-21) |
+| Copies of SYNs, with their challenge | on time, % | **84.1 (78.1-84.8)** | **88.0 (76.2-90.3)** |
+| A TCP crowd at 90%, `softirq` | packets shed | | 0 (0-0) |
+| A TCP crowd at 100% | the crowd on time, % | 62 (61-64) | 69 (58-71), nothing shed |
+| A TCP crowd at 125% | the same | 31 (31-45) | 30 (30-36), nothing shed |
+| A TCP crowd at 200% | the same | 18 (13-18) | 16 (15-19), 0 (0-166) shed |
+| First-time queries at 90% | the queries admitted, % | 100 (99.8-100) | **98.6 (91.4-99.9)** |
+| The same, `softirq` | the same | 100 (100-100) | **92.9 (86.8-99.1)** |
+| First-time queries at 110% | the same | 85 (80-86) | **76 (75-79)** |
+| At 150% | the same | 64 (61-64) | **52 (50-54)** |
+| At 200% | the same | 49 (46-51) | **33 (31-36)** |
+| | known clients on time, % | 31 (23-40) | 99.5 (97.5-99.8) |
 
-The crowd's rows differ only by noise, since each side calibrates its own load. At 5x the queue still lost 2.5 to 3.7% of the queries' flood, probably in stalls of over 1 ms; that was not traced.
+In the rows of crowds and of first-time queries, "without" stands for no defense, since the agents derive no rule. The TCP crowds differ by less than their noise, which is far above 2 points.
 
-With `--poller softirq`, whose queue held 16,384 frames, and whose `ksoftirqd` shared its processor with the VM's other work:
+## What stands in the way of each target
 
-| load | measure | with |
+| target | state | obstacle |
 | --- | --- | --- |
-| Pulses of 50 ms | on time, % | 99.6 (99.2-99.8) |
-| Copies of queries at 5x | known clients on time, % | 100 (100-100) |
-| First-time queries at 90% | packets shed, of 165,000 | **20,667 (7,882-22,738)** |
+| A site's rule in 250 ms, and an operator's in 1 s | Met. Without admission control, 1 of 15 trials took 278 ms | |
+| 99% on time under steady floods and pulses | Met with it for bare SYNs and pulses, in 11 of 12 trials | Without it, the queue loses all flows until the rule: 1.5 to 3.4% of a site's flood, and 14 to 24% of its pulses |
+| The same under copies of SYNs | Missed either way | The queue still loses 9 to 21% of the flood under the challenge, and the clients lose about as much; that loss was not traced. Shedding runs after the challenge, so it cannot relieve that queue: it shed under 0.3% |
+| 99% of known clients | Missed by 0.1 to 2 points with the real-time thread | The queue loses 1.1 to 2.8% of the flood although the filter sheds, and known clients lose as much. With the 16,384 frames of `softirq`, neither loses any. The veth's 256 frames last 1 ms |
+| No allowlisted packet is shed | Met in `shedding::allowlisted_packet_is_not_shed`. These trials do not count it | |
+| Nothing is shed up to 90% load | **Missed for UDP in 6 of 6 trials**, with 118 to 18,109 packets | The signal says only that the thread has not slept, which also happens at 90%. The trial that reveals the offered rate sheds by itself |
+| A crowd within 2 points | Not distinguishable for TCP. **Missed by 10 to 16 points for first-time UDP clients** | That crowd equals the flood that no rule separates. A full queue drops for free, and shedding costs time and leaves the stack headroom: with it, the queue lost only 0 to 6% |
+| The challenge within 2 points | Not distinguishable: the ranges overlap | |
 
-Three servers, each with a real-time poll thread. One trial each of the first two rows lost 6% and 16% of its flood, which was not traced.
-
-| load | rule, ms | on time, % |
-| --- | --- | --- |
-| Bare SYN at 5x | 75 (73-107) | 99.4 (**96.1**-99.4) |
-| Pulses of 50 ms | 52 (47-101) | 99.1 (**90.4**-99.3) |
-| Copies of queries at 5x | an operator's: 15 (12-18) | known clients: 99.5 (**98.6**-99.5) |
-
-## Why it is off by default
-
-- **It shed at 90% load in software interrupts.** The count fits one trial per 100 ms, so `ksoftirqd` probably never slept, because it competed for its processor. An idle machine has not been tried.
-  With the real-time thread, earlier versions shed up to 1,022 packets at 90%.
-- **A UDP crowd of first-time clients above 1.5 times the capacity loses about 8 points.** It equals the flood that no rule separates. A full queue drops for free, and shedding does not.
+So it stays off by default. I had blamed the shedding at 90% on other work that competed for the processor. The idle machine sheds too.
 
 ## What each change gained
 

@@ -76,6 +76,44 @@ Moving rare code out of line was not measured alone. In the agent's history, a l
 **The onset trigger** adds about 6 ns to each packet that no rule matches. At ten times the default sampling rate, a passed packet took 123 to 139 ns with dense samples and scoring, and 67 to 73 without.
 Most of it is the socket lookup of each dense sample. A packet that a rule matches is neither scored nor sampled densely.
 
+## Other interfaces
+
+A handshake on an interface without the filter is missing from the flow summary, and its connection can move to an attached interface ([the bug](bugs/flow-summary-lacked-established-flows.md)).
+So beside a management port, every stateful drop looked its socket up.
+
+| Option | Outcome |
+| --- | --- |
+| **An egress program on those interfaces, which adds each sent SYN and SYN-ACK** | Chosen. Every connection has one. It is attached only while the summary is read, by a link of Linux 6.6 |
+| The same before 6.6 | It needs a `clsact` qdisc, which outlives the agent and excludes an `ingress` qdisc, on interfaces that the operator has not named |
+| `sk_lookup`, for listening ports only | It misses an outgoing connection from such a port |
+| A packet socket with a BPF filter | It needs `CAP_NET_RAW`, and ends with the process, while the filter stays |
+
+`benchmarks/run kernel-cost --unattached-interface --without-admission-control`, on machine A beside a run of `condition-cost`. Three alternating runs, each the median of 7, in ns. All but UDP have a VLAN tag.
+
+| Case | Target | Before | After | xdp-filter, after | Instructions before | after |
+| --- | --: | --- | --- | --- | --: | --: |
+| Drop that spares `established` | 65 | 207, 230, 265 | **62, 69, 121** | 106 to 113 | 671 | 543 |
+| Pass | 60 | 52, 52, 81 | 52, 53, 56 | 105 to 110 | 305 to 317 | 303 to 322 |
+| Stateless drop | 30 | 48, 50, 51 | 38, 38, 74 | 105 to 167 | 382 | 382 |
+| Challenge | 80 | 85, 87, 147 | 82, 92, 159 | 105 to 158 | 731 | 735 |
+| UDP drop that spares `established` | 65 | 179, 180, 185 | 206, 232, 281 | 103 to 151 | 656 | 658 |
+
+Only the first row's path has changed, so the other rows show the noise. Within each UDP run, the fastest repetition took 162 to 174 ns before and 174 to 187 ns after.
+Attaching to 100 veths took under 0.3 s. Detaching takes 35 ms each, which at first delayed a restart by 3.5 s; the next process now does that in the background.
+
+## What remains
+
+- **The stateless drop misses its target by 8 ns, and the challenge by about 10.** I read the executed instructions of a pass and of a stateful drop one by one. Repeated loads, a constant loop test and stores of zero are about 3% of them, and the stateless drop needs 20%. That is far below the noise above, so I changed none.
+- **UDP needs its socket lookup**, because `connect` sends no packet. Only a cgroup's hook sees that call, and it would cover the whole host.
+  A profile at a load average of 140 divides a drop of 275 ns as below. The lookup alone exceeds the target there.
+
+  | Part | Share of the samples |
+  | --- | --: |
+  | The kernel's socket lookup, with its returns | 27% |
+  | The cache miss of the flow summary | 23% |
+  | That of the prefilter's source table | 13% |
+  | All other instructions | 37% |
+
 ## Costs elsewhere
 
 | Cost | Size |

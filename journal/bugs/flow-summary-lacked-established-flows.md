@@ -21,7 +21,7 @@ The tests are in `tests/kernel/flow_summary.rs`. Each of the three fails without
 | All attached | 58, 63, 69 | 542 |
 | One is not (`--unattached-interface`) | 221, 235, 287 | 668 |
 
-The second row still skips the flow table. On a server with a million past handshakes, their bits make about 3% of a flood's packets take both lookups (computed).
+The second row now applies only before Linux 6.6 ([other interfaces](../kernel-fast-path.md#other-interfaces)). It still skips the flow table. On a server with a million past handshakes, their bits make about 3% of a flood's packets take both lookups (computed).
 The benchmark has only 100,000.
 
 ## Rejected

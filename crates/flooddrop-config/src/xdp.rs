@@ -39,8 +39,8 @@ pub struct XdpSettings {
     /// Whether the filter accepts frames of several buffers. Chained programs must agree on this.
     pub multi_buffer: bool,
     /// Whether an overloaded receive queue sheds its excess, with no rule. That keeps known clients
-    /// served in a flood. It is off because a busy host can shed at 90% load, so turn it on where
-    /// the processors that receive have headroom (journal/admission-control.md).
+    /// served in a flood. It is off because it sheds first-time UDP clients from 90% load on, so turn
+    /// it on where floods are likelier than such crowds (journal/admission-control.md).
     pub admission_control: bool,
 }
 
