@@ -5,7 +5,7 @@
 A header does not decide `payload`, `dns_name` or `src_addr=@NAME`. Rules without these conditions may cost no more memory, wire bytes or time than before,
 and both data planes must agree with the reference matcher. The target for a set is 500,000 prefixes, stored once for 1,000 rules, at 150 ns per packet that reaches it.
 
-The index ignores these conditions, and a candidate whose header has matched is tested afterwards. So the code calls them deferred.
+A candidate whose header has matched is tested against these conditions afterwards. So the code calls them deferred.
 The options below were compared by design, unless they have a figure.
 
 ## Options
@@ -22,7 +22,7 @@ The options below were compared by design, unless they have a figure.
 
 `flooddrop-benchmark condition-cost`, three runs on an idle 32-core VM. Each figure is the time per packet above that of the same rules with only their header conditions.
 
-They predate the first three entries of "Wrong guesses", so the misses are overstated. A set has 500,000 prefixes and 1,000 rules.
+They predate "Lists", and the first three entries of "Wrong guesses", so the misses are overstated. A set has 500,000 prefixes and 1,000 rules.
 
 | case | kernel, ns | in memory, ns |
 | --- | --- | --- |
@@ -39,16 +39,41 @@ They predate the first three entries of "Wrong guesses", so the misses are overs
 
 Only the kernel's IPv4 hit meets the target. With 5,000 prefixes, which stay in the cache, a kernel hit takes 56 ns in IPv4 and 89 ns in IPv6 (on a busy machine). The rest is memory latency.
 
+## Lists
+
+Rules with equal header conditions were tested one after the other: 60,000 names cost each query over 1 ms.
+
+| Option | Outcome |
+| --- | --- |
+| **Tables of the index that add a hash of the compared bytes to that of the header** | Chosen. One table serves one shape: an offset, a mask and a label count. Edits, rebuilds, the kernel's copy and the exact test of each row stay as they were |
+| One row for each list, with its own hash table of members | A second structure to edit atomically, in both data planes |
+| A lookup for each label of the query | The sender would choose up to 127 lookups. A list has only a few label counts |
+| A limit on such rules | The log would have to count them in its state machine, and lists of names would stay impossible |
+
+A table reads the payload only of packets within the bounds of its rules' destinations, ports and protocols. Two lists for distant addresses therefore cost the packets between them too.
+A rule gets such a table only if over 4 have its header in a build, or 8 share its bucket in an insertion, so a single rule costs what it did.
+There are at most 256 such tables. Rules of further shapes are scanned as before, and the API asks for a confirmation above 128 shapes.
+
+`benchmarks/run condition-cost` on an idle 32-core VM, three alternating runs beside one of `kernel-cost`. A query matches no rule.
+
+| rules | kernel before, ns | after | in memory before, ns | after |
+| --- | --- | --- | --- | --- |
+| 1 name | 158 to 169 | 158 to 175 | 44 to 48 | 50 to 52 |
+| 100 names | 2,342 to 2,633 | 104 to 187 | 2,045 to 2,096 | 21 to 26 |
+LIST_ROWS
+Linux 6.1's verifier now takes 194,709 instructions.
+
 ## Wrong guesses
 
 - The first search continued after a row had requested the payload. Each of 100 name rules was then visited twice.
 - The arena had no room for a second copy of a set, so each replacement loaded the program again: 300 ms for 500,000 prefixes. It now takes 24 to 70 ms on a busy machine.
 - The first baseline of the passing cases was a drop rule. It skipped the work of a passed packet, and overstated their cost.
-- [Loading both halves of an IPv6 leaf at once](deferred-conditions-prefetch.patch) should have saved a cache miss. At a load average of 80, a hit took 375 to 456 ns with it and 393 to 414 ns without. It was not measured on an idle machine.
+- [Loading both halves of an IPv6 leaf at once](deferred-conditions-prefetch.patch) should have saved a cache miss. On an idle machine, a hit took 257 to 269 ns with it and 244 to 285 ns without.
 - The verifier's cost on a new kernel (11,634 instructions) said nothing of Linux 6.1 (208,710), which verifies each branch of a row's test once per iteration of the search.
   One call for all deferred conditions cut that to 188,741. It also put the payload's test before the set's; the figures above predate it.
 
 ## What remains
 
-- Rules with equal header conditions are tested one after the other. A table of name suffixes would make a list of names cost one lookup per label.
+- **An IPv6 set misses its 150 ns.** SET_SWEEP
+- Rules that differ only in their set are tested one after the other.
 - If a flood shares its source address with the players, the detector's own rule for that source stays until it expires, although the operator's payload rule already stops the flood.
