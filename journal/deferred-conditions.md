@@ -60,7 +60,12 @@ There are at most 256 such tables. Rules of further shapes are scanned as before
 | --- | --- | --- | --- | --- |
 | 1 name | 158 to 169 | 158 to 175 | 44 to 48 | 50 to 52 |
 | 100 names | 2,342 to 2,633 | 104 to 187 | 2,045 to 2,096 | 21 to 26 |
-LIST_ROWS
+| 100,000 names † | | 158 to 170 | | 18 to 25 |
+| 100,000 signatures † | | 235 to 323 | | 55 to 84 |
+
+† At a load average of about 100, where 100 names took 126 to 135 ns and 19 to 21 ns. The idle runs' baseline had 100,000 equal rules, which made it slower than the list itself.
+The queries share one suffix, so they read one bucket. The signatures' packets read random buckets, and show the cost with cache misses.
+
 Linux 6.1's verifier now takes 194,709 instructions.
 
 ## Wrong guesses
@@ -74,6 +79,8 @@ Linux 6.1's verifier now takes 194,709 instructions.
 
 ## What remains
 
-- **An IPv6 set misses its 150 ns.** SET_SWEEP
+- **An IPv6 set misses its 150 ns.** The obstacle is memory: 500,000 prefixes have 16 MB of leaves, against 4 MB in IPv4.
+  At a load average of over 170, a kernel hit took 85 to 93 ns with 5,000 prefixes, 200 to 249 with 50,000 and 424 to 621 with 500,000, although the last has only one more level than the first (three runs each).
+  Leaves with 32 bits of each key would fit in 4 MB. But a hit in a /64 or a /128, as half of the benchmark's are, would still read the whole key from memory.
 - Rules that differ only in their set are tested one after the other.
 - If a flood shares its source address with the players, the detector's own rule for that source stays until it expires, although the operator's payload rule already stops the flood.

@@ -98,7 +98,7 @@ So beside a management port, every stateful drop looked its socket up.
 | Challenge | 80 | 85, 87, 147 | 82, 92, 159 | 105 to 158 | 731 | 735 |
 | UDP drop that spares `established` | 65 | 179, 180, 185 | 206, 232, 281 | 103 to 151 | 656 | 658 |
 
-Only the first row's path has changed, so the other rows show the noise. Within each UDP run, the fastest repetition took 162 to 174 ns before and 174 to 187 ns after.
+Only the first row's path has changed, so the other rows show the noise. On a busy machine, alternating runs gave 202 to 266 ns before and 190 to 265 ns after for UDP, and 380 to 493 against 71 to 110 ns for the first row.
 Attaching to 100 veths took under 0.3 s. Detaching takes 35 ms each, which at first delayed a restart by 3.5 s; the next process now does that in the background.
 
 ## What remains
