@@ -7,13 +7,16 @@ use serde_json::Value;
 
 use super::cases::BASELINE_S;
 use super::runner::{BenchmarkScenario, Runner, get_number};
-use crate::flows::{format_flood, format_legitimate_flows, format_victim};
+use crate::flows::{FLOOD_VECTORS, format_flood, format_legitimate_flows, format_victim};
 use crate::report::{Report, Series, format_figure, format_number};
 
 /// Every generated packet is then a dense sample.
 const THINNING: u32 = 100;
 /// Floods start at a random phase of the longest interval between rounds.
 const MAX_PHASE_S: f64 = 0.2;
+/// The rule for a vector's third victim also covers the addresses around it. A later flood would be
+/// dropped from its start, and measure no detection.
+const FLOODS_PER_FLEET: usize = 3 * FLOOD_VECTORS.len();
 const NO_TARGET: f64 = f64::INFINITY;
 /// What real frames and the kernel filter may add to each time.
 const KERNEL_ALLOWANCE_MS: f64 = 10.0;
@@ -90,7 +93,7 @@ impl Case {
         }
     }
 
-    fn add_row(self, report: &mut Report, runner: &Runner, run: &Value) {
+    fn add_row(self, report: &mut Report, runner: &Runner, runs: &[Value]) {
         let name = runner.format_row_name(self.name);
         let allowance_ms = if runner.has_kernel_filter() {
             KERNEL_ALLOWANCE_MS
@@ -98,9 +101,16 @@ impl Case {
             0.0
         };
         let [median_target, p99_target] = self.targets_ms.map(|target| target + allowance_ms);
-        let floods = run["floods"].as_array().map_or(&[][..], Vec::as_slice);
+        let floods: Vec<_> = runs
+            .iter()
+            .filter_map(|run| run["floods"].as_array())
+            .flatten()
+            .collect();
+        let collateral = runs.iter().map(|run| get_number(run, "/collateral/victim"));
         let read_numbers = |pointer| floods.iter().map(move |flood| get_number(flood, pointer));
-        let times: Series = read_numbers("/sites/0/time_to_drop_ms").collect();
+        let times_ms = read_numbers("/sites/0/time_to_drop_ms");
+        let covered_count = times_ms.clone().filter(|&time_ms| time_ms <= 0.0).count();
+        let times: Series = times_ms.collect();
         let offered_count = self.threshold_multiple
             * crate::flows::THRESHOLD_PPS
             * self.duration_s
@@ -112,6 +122,7 @@ impl Case {
         report.add_row(vec![
             ("case", name),
             ("floods", floods.len().to_string()),
+            ("dropped from the start", covered_count.to_string()),
             ("median, ms", format_figure(median, median_target)),
             ("p99, ms", format_figure(p99, p99_target)),
             ("worst, ms", format_number(times.get_maximum())),
@@ -121,7 +132,7 @@ impl Case {
             ),
             (
                 "victim collateral",
-                format!("{:.2}%", 100.0 * get_number(run, "/collateral/victim")),
+                format!("{:.2}%", 100.0 * collateral.fold(0.0, f64::max)),
             ),
         ]);
     }
@@ -132,30 +143,33 @@ impl EarlyRoundsArguments {
         let is_selected =
             |case: &Case| self.cases.is_empty() || self.cases.iter().any(|name| name == case.name);
         let cases: Vec<_> = CASES.into_iter().filter(is_selected).collect();
-        let scenarios: Vec<_> = cases
-            .iter()
-            .map(|case| self.build_scenario(*case))
+        let scenarios: Vec<_> = (cases.iter())
+            .flat_map(|&case| {
+                let first_indexes = (0..self.floods).step_by(FLOODS_PER_FLEET);
+                first_indexes.map(move |first_index| self.build_scenario(case, first_index))
+            })
             .collect();
-        for (case, run) in cases
-            .iter()
-            .zip(self.runner.run_scenarios(&scenarios, report)?)
-        {
-            case.add_row(report, &self.runner, &run);
+        let runs = self.runner.run_scenarios(&scenarios, report)?;
+        let fleet_count = self.floods.div_ceil(FLOODS_PER_FLEET);
+        for (case, runs) in cases.iter().zip(runs.chunks(fleet_count)) {
+            case.add_row(report, &self.runner, runs);
         }
         Ok(())
     }
 
-    fn build_scenario(&self, case: Case) -> BenchmarkScenario {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(self.runner.seed.into());
-        // A rule that a moving flood has widened must end before its vector returns.
+    fn build_scenario(&self, case: Case, first_index: usize) -> BenchmarkScenario {
+        let seed = u64::from(self.runner.seed) << 32 | first_index as u64;
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let flood_count = FLOODS_PER_FLEET.min(self.floods - first_index);
+        // A flood's rule must end before its vector returns.
         let mut tables = vec![
             "rule_ttl_s = 1\n".to_owned(),
             format_legitimate_flows(1_000_000.0),
         ];
-        for index in 0..self.floods {
+        for index in first_index..first_index + flood_count {
             let phase_s =
                 random.random_range(0.0..=MAX_PHASE_S.min(case.period_s - case.duration_s));
-            let start_s = BASELINE_S + index as f64 * case.period_s + phase_s;
+            let start_s = BASELINE_S + (index - first_index) as f64 * case.period_s + phase_s;
             let schedule = format!("start_s = {start_s}\nduration_s = {}", case.duration_s);
             // Every seventh flood is spread over a prefix.
             let destination = match index % 7 {
@@ -178,8 +192,8 @@ impl EarlyRoundsArguments {
             }
         }
         BenchmarkScenario {
-            name: case.name.to_owned(),
-            duration_s: BASELINE_S + self.floods as f64 * case.period_s + 0.5,
+            name: format!("{}-{first_index}", case.name),
+            duration_s: BASELINE_S + flood_count as f64 * case.period_s + 0.5,
             site_count: 1,
             servers_per_site: self.servers,
             control_loss: 0.0,
