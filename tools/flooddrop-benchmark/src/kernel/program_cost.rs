@@ -22,7 +22,7 @@ use super::link::run_script;
 use crate::filter::measure::measure_cpu_time;
 use crate::filter::rules::{RuleSet, Shape};
 use crate::filter::traces::Trace;
-use crate::report::{Goal, Report, Series, format_number};
+use crate::report::{Goal, Report, Series, format_figure, format_number};
 
 /// Far more than a branch predictor or a cache retains.
 const TRACE_LENGTH: u32 = 1 << 20;
@@ -37,12 +37,12 @@ const INTERPRETED_FRAME_COUNT: usize = 10_000;
 const SHEDDING_BACKLOG: u64 = 50;
 const PROTECTED_PREFIX_COUNT: u32 = 100;
 const FLOODED_PORT: u16 = 443;
-/// xdp-filter's 140 ns, divided by the target of each kind of case.
-const TARGETS: [(&str, f64); 4] = [
-    ("pass", 2.0),
-    ("stateless_drop", 4.0),
-    ("stateful_drop", 2.0),
-    ("challenge", 1.7),
+/// Each kind of case, with its targets for the time in ns and for the advantage over xdp-filter.
+const TARGETS: [(&str, f64, f64); 4] = [
+    ("pass", 60.0, 2.0),
+    ("stateless_drop", 30.0, 4.0),
+    ("stateful_drop", 65.0, 2.0),
+    ("challenge", 80.0, 1.7),
 ];
 
 #[derive(clap::Args)]
@@ -254,16 +254,17 @@ impl Arguments {
                 .map(|(time_ns, empty_ns)| time_ns - empty_ns)
                 .collect::<Vec<_>>()
         };
-        let Some((_, target)) = TARGETS.iter().find(|(kind, _)| name.starts_with(kind)) else {
+        let Some(&(_, target_ns, target)) = TARGETS.iter().find(|it| name.starts_with(it.0)) else {
             report.add_result(name, "ns", subtract_empty(1));
             return Ok(());
         };
         let [own, peer] = [1, 2].map(|index| Series::from_iter(subtract_empty(index)));
-        report.add_comparison(name, "ns", Goal::LowerBy(*target), &own, &peer);
+        report.add_comparison(name, "ns", Goal::LowerBy(target), &own, &peer);
         let interpreted_count = frames.len().min(INTERPRETED_FRAME_COUNT);
         let count = count_instructions(&data_plane, frames.into_iter().take(interpreted_count))?;
         let instruction_count = (count.instructions as f64 / interpreted_count as f64).round();
         report.extend_row([
+            ("median", format_figure(own.get_median(), target_ns)),
             ("instructions", format_number(instruction_count)),
             ("agent's threads, ns", format!("{agent_ns:.0}")),
             ("passed", format!("{:.1}%", 100.0 * passed_share)),
