@@ -170,3 +170,19 @@ Four of those failures showed behavior of the product that the old order had hid
 | `an_import_and_a_feeds_changes_delay_no_urgent_write_on_a_slow_link` | In 1 of 11 start times the upload slowed after a delay of 39 ms, used about a third of the link, and missed its 9 s |
 
 A replica that looked for barriers to answer after every frame made one load test ten times as slow, since that decodes the unapplied entries.
+
+## The next 36,000 seeds
+
+Nine of the 36,000 from 7,100,000,000 failed, on code without the fix for idle connections.
+
+| seeds, less 7,100,000,000 | cause |
+| --- | --- |
+| 4,327 and 12,713; probably 32,291 | The exception of the reboot rule, above |
+| Probably 11,189 and 18,623 | The idle connections, above. They pass now, and were not traced |
+| 10,040 and 25,201 | A SYN flood repeats one from the site's first second, a known issue |
+| 27,715 | Open: only a newly wiped server of ten is heard by the replicas, and it needs 5.3 s at a round trip of 300 ms |
+| 29,240 | Paused servers expired a local rule, and fetched it again from a suspended peer. Its successor lost the flag that keeps a fetched rule from the log, and was published 12.6 s after its flood. It now keeps the flag |
+
+**An observed flood in the baseline.** A trial of release 0.3.0 had one, which held another site's rule 11 minutes later. A server holds a rule if a single sample of its history matches, which makes a direct test.
+In 16 simulated runs no NTP flood left a sample, at ten times or at a tenth of the threshold, and no SYN flood at 1.5 times. At a tenth, a SYN flood left enough for one server to question one of its narrow rules in 3 of 4 runs,
+and every server dropped the flood within 3 s. The trial itself, with real processes and sFlow, was not repeated.

@@ -265,6 +265,7 @@ impl LocalRules {
         while self.tombstones.contains_key(&entry.rule.id.number()) {
             let round = entry.round.wrapping_add(1);
             entry = LocalRule {
+                is_proposed: entry.is_proposed,
                 position: entry.position,
                 ..LocalRule::new(entry.rule, round, entry.ttl, entry.deadline)
             };

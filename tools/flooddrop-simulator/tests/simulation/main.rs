@@ -8,6 +8,7 @@ mod leader_failures;
 mod local_rules;
 mod log_clock;
 mod merged_rules;
+mod observed_floods;
 mod operator;
 mod operator_reports;
 mod overload;

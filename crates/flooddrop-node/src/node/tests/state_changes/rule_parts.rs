@@ -175,3 +175,21 @@ fn copy_of_a_merged_rule_is_not_fetched_after_the_withdrawal_of_its_successor() 
         );
     }
 }
+
+/// The peer may have been suspended since the flood ended.
+#[test]
+fn successor_of_a_peers_rule_is_not_proposed() {
+    let mut nodes = [0, 1].map(create_node);
+    for node in &mut nodes {
+        decide_rules(node, 1, [build_match(1, 128)]);
+    }
+    let ttl = nodes[0].log_state().policy().rule_ttl;
+    nodes[0].begin_input(MonotonicTime::ZERO + ttl);
+    assert_eq!(nodes[0].enforcement.local_rules.len(), 0);
+    repair_node(&mut nodes, 0, 1, || true);
+    let rules = nodes[0].enforcement.local_rules.iter();
+    assert_eq!(
+        rules.map(|entry| entry.is_proposed).collect::<Vec<_>>(),
+        [false]
+    );
+}
