@@ -31,4 +31,7 @@ I had suspected the onset sampler and the new conditions. The sampler costs one 
 
 The last row loses on uniform traffic what it gains on legitimate traffic, and was not kept.
 
+The final code gave 1.01, 1.34, 0.99 and 0.99 at 100 rules, 1.01, 1.27, 0.98 and 0.97 at 1,000, 1.15, 1.20, 1.00 and 1.05 at 10,000, and 1.10, 1.13, 1.21 and 1.05 at 100,000.
+So small rule sets are still 1 to 3% slower on uniform and near-miss traffic.
+
 No test guards these: they change no result, and speed targets belong in `benchmarks/run filter`.

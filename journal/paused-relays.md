@@ -40,6 +40,15 @@ handshakes, and only if the relay and all three standbys are absent together. A 
 
 Not built: more standbys only move the threshold, and cost every replica 300 connections each. Shorter timeouts make busy hosts change relays.
 
+## Real processes
+
+The benchmark with `--floods 15`, alternately, on a busy 32-core VM (load average 65 to 110), which slows both builds. The older build also lacks some unrelated changes.
+
+| Fleet, ms: median (range) | Seed 1 | Seed 2 | Seed 3 | Over 1,000 ms |
+| --- | --- | --- | --- | --- |
+| Before | 930 (700 to 2,388) | 1,075 (825 to 2,695) | 961 (626 to 2,162) | 21 of 45 |
+| After | 766 (602 to 870) | 758 (616 to 893) | 760 (605 to 925) | 0 of 45 |
+
 ## What remains
 
 With half of a site or more paused, no majority is heard, and the site waits 1.5 s for the membership as before.
