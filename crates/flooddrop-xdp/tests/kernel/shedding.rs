@@ -280,7 +280,9 @@ fn heaviest_class_is_shed_first_and_its_samples_still_need_a_rule() {
         .iter()
         .filter(|header| is_shed(&data_plane, SHORT_BACKLOG, header));
     assert!(shed_headers.count() <= 1);
-    let samples = take_samples(&data_plane);
+    // The client's kernel can still be reporting its multicast groups.
+    let mut samples = take_samples(&data_plane);
+    samples.retain(|sample| !sample.header.destination().is_multicast());
     assert_eq!(samples.len(), 106);
     assert!(
         samples
