@@ -254,3 +254,34 @@ fn past_verdict_of_a_server_that_omitted_the_rule_comes_from_an_archiver() {
     });
     assert_eq!(answer["verdict"], "drop");
 }
+
+#[test]
+fn server_with_a_corrupt_segment_asks_its_peer_or_warns() {
+    let mut fleet = TestFleet::start_sites(&[2]);
+    let (client, address) = (fleet.create_client(0), Ipv4Addr::new(198, 18, 0, 1));
+    let path = client.create_rule(&build_drop_rule(&address.to_string()));
+    wait_until("the peer has the rule", || {
+        (fleet.create_client(1)).drops_destination(&address.to_string())
+    });
+    let (packet, unix_ms) = (json!({"dst_addr": address}), mark_time());
+    client.send_request("DELETE", &path, "").expect_status(200);
+    fleet.stop_agent(0);
+    let directory = fleet.configs[0]
+        .node
+        .data_directory
+        .join("history/operator");
+    for entry in std::fs::read_dir(directory).unwrap() {
+        std::fs::write(entry.unwrap().path(), "corrupt").unwrap();
+    }
+    restart_and_join(&mut fleet, 0);
+    let explain_packet = |fleet: &TestFleet| explain_at(&fleet.create_client(0), &packet, unix_ms);
+    wait_until("the peer answers", || {
+        let answer = explain_packet(&fleet);
+        let has_warning = answer["warnings"] != json!([]);
+        assert!(has_warning || answer["verdict"] == "drop", "{answer}");
+        !has_warning && search_address(&fleet, 0, address).0 == 2
+    });
+    fleet.stop_agent(1);
+    assert_ne!(explain_packet(&fleet)["warnings"], json!([]));
+    assert_eq!(search_address(&fleet, 0, address), (0, json!(true)));
+}

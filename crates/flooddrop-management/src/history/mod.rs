@@ -227,8 +227,13 @@ impl HistoryService {
             let store = history.lock_current_store();
             // Below level 4 a peer may be of release 0.3.0, which does not say what it lacks.
             let has_level_4 = *history.feature_level.borrow() >= FeatureLevel::V4;
-            let gap = store.gaps.find_first_gap(&search).filter(|_| has_level_4);
-            (gap.into_iter()
+            let loss = omissions::find_first_overlap([&store.list_lost_times(); 2], &search)
+                .and_then(|time| store.read_start_unix_ms(Category::Policy).max(Some(time)));
+            let gaps = [store.gaps.find_first_gap(&search), loss];
+            (gaps
+                .into_iter()
+                .flatten()
+                .filter(|_| has_level_4)
                 .chain(store.omissions.find_first_omission(&search)))
             .min()
         })

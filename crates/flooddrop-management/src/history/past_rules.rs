@@ -1,6 +1,7 @@
 //! The rules that a server enforced on one packet at a past time, rebuilt from its history.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use flooddrop_core::{DeferredConditions, Mode, PacketHeader, Prefix, RuleId, SiteId};
@@ -164,6 +165,13 @@ impl Scan {
         })
     }
 
+    /// Returns whether a lost entry from `lost_times` can decide the rules at `unix_ms`. A snapshot
+    /// after the loss shows which rules had ended by then.
+    fn depends_on_loss(&self, lost_times: &RangeInclusive<u64>, unix_ms: u64) -> bool {
+        let is_between = |time: &u64| (*lost_times.end()..=unix_ms).contains(time);
+        *lost_times.start() <= unix_ms && !self.snapshots.values().any(is_between)
+    }
+
     /// Returns the version of the rule `id` at `unix_ms` if it was live, and whether that is certain.
     fn find_version(
         &self,
@@ -278,6 +286,8 @@ impl HistoryService {
             if is_late(Category::Policy) {
                 answer.gap = Some(HistoryGap::NoRecords);
             } else if categories.into_iter().any(is_evicted)
+                || (store.list_lost_times().iter())
+                    .any(|it| scan.depends_on_loss(it, packet.unix_ms))
                 || (store.omissions.find_first_omission(&earlier_changes)).is_some()
             {
                 answer.gap = Some(HistoryGap::MissedChanges);

@@ -1,7 +1,9 @@
 //! The files of one category: a size-limited sequence of segments, named after their first entry.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
@@ -22,6 +24,9 @@ pub(crate) struct Segment {
     pub(crate) first_id: u64,
     path: PathBuf,
     byte_count: u64,
+    /// The Unix times of the entries that a read has found to be lost. `None` for a segment of this
+    /// process, whose last record a read may find half written.
+    lost_times: Option<Arc<OnceLock<RangeInclusive<u64>>>>,
 }
 
 impl Segment {
@@ -30,18 +35,22 @@ impl Segment {
             first_id: entry.file_name().to_str()?.parse().ok()?,
             path: entry.path(),
             byte_count: entry.metadata().ok()?.len(),
+            lost_times: Some(Arc::default()),
         })
+    }
+
+    /// Returns a Unix time that is later than every entry.
+    fn read_end_unix_ms(&self) -> Option<u64> {
+        /// File systems round modification times down.
+        const TIME_RESOLUTION: Duration = Duration::from_secs(2);
+        let modified_at = fs::metadata(&self.path).ok()?.modified().ok()?;
+        let elapsed = modified_at.duration_since(UNIX_EPOCH).ok()? + TIME_RESOLUTION;
+        elapsed.as_millis().try_into().ok()
     }
 
     /// Returns true only if every entry is from before `unix_ms`.
     pub(crate) fn is_older_than(&self, unix_ms: u64) -> bool {
-        /// File systems round modification times down.
-        const TIME_RESOLUTION: Duration = Duration::from_secs(2);
-        let modified_at = fs::metadata(&self.path).and_then(|metadata| metadata.modified());
-        let elapsed = modified_at
-            .ok()
-            .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        elapsed.is_some_and(|elapsed| elapsed + TIME_RESOLUTION < Duration::from_millis(unix_ms))
+        self.read_end_unix_ms().is_some_and(|end| end < unix_ms)
     }
 
     /// Returns the valid records, newest first.
@@ -52,9 +61,17 @@ impl Segment {
 
     /// Returns the readable entries, newest first.
     pub(super) fn read_entries(&self) -> impl Iterator<Item = StoredEntry> + use<> {
-        self.read_records()
+        let contents = read_file(&self.path).unwrap_or_default();
+        let lost_times = self.lost_times.as_ref().filter(|_| contents.is_corrupt());
+        let mut entries = (contents.records.into_iter().rev())
             .filter_map(|record| postcard::from_bytes::<StoredEntry>(&record).ok())
             .flat_map(|entry| entry.unpack_entries().into_iter().rev())
+            .peekable();
+        if let Some(lost_times) = lost_times {
+            let start_ms = entries.peek().map_or(0, |entry| entry.time_unix_ms);
+            lost_times.get_or_init(|| start_ms..=self.read_end_unix_ms().unwrap_or(u64::MAX));
+        }
+        entries
     }
 }
 
@@ -88,6 +105,11 @@ impl SegmentLog {
     /// Returns the segments, newest first.
     pub(crate) fn list_segments(&self) -> Vec<Segment> {
         self.segments.iter().rev().cloned().collect()
+    }
+
+    /// Returns the Unix times of the entries that reads have found to be lost to corruption.
+    pub(super) fn iter_lost_times(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        (self.segments.iter()).filter_map(|segment| segment.lost_times.as_ref()?.get().cloned())
     }
 
     pub(crate) fn read_last_id(&self) -> u64 {
@@ -176,6 +198,7 @@ impl SegmentLog {
             first_id,
             path,
             byte_count: 0,
+            lost_times: None,
         });
         Ok(file)
     }

@@ -13,7 +13,7 @@ use flooddrop_node::EventKind;
 use super::entry::{Category, StoredEntry, Subject};
 use super::gaps::{Gaps, LogPosition};
 use super::note::Note;
-use super::omissions::Omissions;
+use super::omissions::{Intervals, Omissions};
 use super::policy_summary::PolicySummary;
 use super::search::HistorySearch;
 use super::segments::{Segment, SegmentLog};
@@ -234,6 +234,13 @@ impl HistoryStore {
     /// Returns whether the size limit may have removed entries of `category`.
     pub(super) fn is_full(&self, category: Category) -> bool {
         self.logs[category as usize].is_full()
+    }
+
+    /// Returns the Unix times of the changes that searches have found to be lost to corruption.
+    pub(super) fn list_lost_times(&self) -> Intervals {
+        let categories = [Category::Automatic, Category::Operator, Category::Policy];
+        let logs = categories.iter().map(|it| &self.logs[*it as usize]);
+        logs.flat_map(SegmentLog::iter_lost_times).collect()
     }
 
     /// Flushes every category, even if one fails.

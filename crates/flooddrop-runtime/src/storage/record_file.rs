@@ -38,6 +38,13 @@ pub struct Contents {
     pub(crate) corruption: Option<Corruption>,
 }
 
+impl Contents {
+    /// Returns whether the file goes on after `records`, with bytes that are not a valid record.
+    pub const fn is_corrupt(&self) -> bool {
+        self.corruption.is_some()
+    }
+}
+
 fn chain_checksum(previous_checksum: u32, length: u32, payload: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(previous_checksum);
     hasher.update(&length.to_le_bytes());
