@@ -375,3 +375,75 @@ We infer that a wide rule was refused for overlapping the suppression. That seed
 | The simulator's held-rule service runs at 2% of the threshold, not 20% | Accepted. Its packets equal the flood's, and the exchange between sites must now drop those from 5% |
 
 The check still skips its withdrawal if a flood's only rule has a prefix or a range. Two product changes came after these runs: the final status of a suppressed attack, and the atomic replacement of `directory.json`.
+
+## Fifth check: long lists, sets, tokens, enrollment and reports
+
+By a model that wrote none of the product. `tests/promises/features/` is a second workload under the same floods and faults. To repeat everything, as root:
+
+```sh
+.ci/promise-sweep FIRST_SEED MINUTES RELEASED_BINARY
+```
+
+The first workload lists every rule and event, which cannot keep up with lists of thousands. So this one has *registers*: three feeds, two sets, expiring imports, three single rules,
+a token and an enrolled host. One client replaces each by numbered versions, with uneven sizes and rates, and retries with its `Idempotency-Key`. A third of the writes go to one agent.
+Each agent is asked for its revision, and then which versions' packets it drops, which tokens it accepts and which hosts it lists.
+Other clients act as a customer, search the history, read reports, and run `top` and captures. Enrolled hosts are paused, killed and wiped.
+
+| variant | adds | in CI |
+| --- | --- | --- |
+| `features_keep_their_promises_under_faults` | Four phases, in 35 s | Yes |
+| `sweep_features_under_every_fault` | Every fault and procedure of the third check. The keys rotate without restarts, and the leader is killed in each step | No |
+| `sweep_features_behind_hubs` | 31 enrolled sites, so the fleet has hubs. A third of them fail at a time | No |
+| `sweep_features_under_overload` | Replicas' links of 20 Mbit/s, and four clients with batches of 9,000. About a quarter of the writes get a 429 | No |
+| `sweep_features_from_the_released_binary` | The rolling upgrade from 0.3.0. Clients that need level 4 start after it. No host enrolls, since `init` is not run | No |
+
+### What is promised since 0.3.0
+
+A name without `check_` is an ordinary test by the feature's author, which this check did not repeat under faults.
+
+| promise | check |
+| --- | --- |
+| A confirmed feed, import, set, `payload` or `dns_name` rule, token or host is wholly in force from its revision, and at once on the confirming agent. That includes uploads and group commit | `check_saved_versions` |
+| A replaced or expired entry, a revoked token and a revoked host never return, with any disk | `check_ended_versions` |
+| Allowlisted traffic passes between the steps of a list and of its expiry, inside a set, and under `payload` and `dns_name` rules | `check_allowlisted_items` |
+| A packet that is dropped before and after a feed or set is replaced is dropped throughout | `check_stable_items` |
+| A 429 saved nothing, also in a batch | `check_refused_versions` |
+| Overload refuses no withdrawal or revocation | `check_urgent_writes`. Their latency is only a benchmark's |
+| P3 and P4 hold during long lists, under the egress budget, and when hubs fail | `check_convergence`, `check_time_to_drop` |
+| An enrolled host connects, also after a wiped disk, a restore or a rotation. Every agent takes each step of a rotation, and the old token then ends | `check_recovery`, `check_convergence` |
+| A revoked host gets no later change | `check_revoked_hosts` |
+| A token with prefixes reads no other destination, server, user or token | `check_confinement`, on every string of 18 kinds of reply |
+| It changes nothing else and captures nothing. Nor does a revoked token | `check_forbidden_requests` |
+| Its quota holds for concurrent clients, and nothing is refused below it | `check_quota` |
+| A search of the history finds an applied change, or has `has_omissions` or a later `recorded_since_unix_ms` | `check_history` |
+| `explain --at` is right, or warns | `check_past_verdicts` |
+| A rule's total counts nothing twice, and has every healthy server's packets or warns | `check_totals`. It excuses 5 s on each side of a fault |
+| A report has each flood's incident, or says that it may not | `check_incidents`. Its totals: `flood_at_two_sites_is_one_incident_with_its_series_sources_and_rule` |
+| `top` and captures have only matching packets, and every server or a warning. No valid signature is refused | `check_inspections` |
+| A capture ends with its token, needs no log and no right clock, and is refused where the token is known to be revoked | Held once, in a script that is not in CI. Forged and repeated signatures: only the unit test in `authority.rs` |
+| A flood that passed is not `mitigated` | `check_attack_status`, but only without a data plane. Otherwise `attack_whose_rule_came_after_its_saturation_is_not_mitigated` |
+| An invitation works once. A site retires. A host that misses a rotation returns | `an_invitation_works_once_and_only_unchanged`, `hosts_enroll_rotate_every_key_during_a_flood_and_retire_by_site`, `a_host_that_misses_a_rotation_keeps_dropping_and_returns_but_a_copy_of_old_keys_does_not` |
+| A label selects its sites | `a_label_selects_the_sites_of_a_rule_and_of_the_policy`. None under faults |
+| Each source has its own limit | `each_source_has_its_own_limit_and_what_it_admits_matches_no_rule`. None under faults: `classify` passes such packets |
+| FlowSpec routes spare the allowlist, and outlast speakers and the log. An allowlist entry ends a blackhole | `short_flood_is_limited_upstream_through_the_loss_of_speakers_and_the_log`, `a_blackhole_is_listed_recorded_and_ended_by_an_allowlist_entry`. No independent check |
+| The rates of `top`; a 503 within 10 s; lists of 100,000 or more; any of the above in the kernel filter | None under faults |
+
+`features/planted_bugs.rs` plants 26 violations in a correct record, at least one for each new checker. None was planted in the product, but the two findings below are real ones.
+
+### Findings
+
+| what the record showed | cause | fix |
+| --- | --- | --- |
+| After all replicas had rebooted, every agent passed the addresses of both sets, until each set was replaced. The agents were ready, and listed the addresses. First run | Once log time lagged the wall clock, each snapshot's expiries were converted, and that rebuilt it without its sets. So every later restart had the same effect | The sets are kept |
+| `explain --at` answered `pass` with no warning, for a time at which the whole site dropped the packet. Every fault, seed 2 | One inverted byte in a history segment reproduces it: a search skipped the rest of the file silently. That the seed had this cause is inferred from its corrupted disks | The server asks its peers, or warns. A file that is cut exactly between two records is still not noticed |
+
+These failures were the check's own. Each change was made after a failure, by the check's author:
+
+| failure | change |
+| --- | --- |
+| An agent accepted or refused a token up to 100 ms after its status showed the revision | The API caches its tokens for that long, well inside P3. They are read 700 ms after the revision |
+| A revoked token worked at a cut-off agent that restarted with an old disk during the reading | The manual states that. Tokens and hosts are judged only if no restart overlaps the reading |
+| A capture lacked two servers, with no warning. Twice | Both ended after the run's traffic. Those are discarded |
+| A host was listed although its write had got a 429 | That was the reply to a later write, which only supplies a revision |
+| A cut-off agent answered 404 to the revocation of a host that had joined meanwhile | It resolves names in its own directory. The client now retries |
+| A report lacked a flood that had started 3 to 5 s before its `until_unix_ms` | That defaults to the time of the reply, which a missing site delays. The client now states it |

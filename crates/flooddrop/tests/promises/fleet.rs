@@ -84,10 +84,14 @@ impl Manifest {
 }
 
 /// Killed and reaped when dropped.
-struct ChildProcess(Child);
+pub(crate) struct ChildProcess(Child);
 
 impl ChildProcess {
-    fn spawn(command: &mut Command, log_file: &Path) -> Self {
+    pub(crate) fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub(crate) fn spawn(command: &mut Command, log_file: &Path) -> Self {
         let log = File::options()
             .create(true)
             .append(true)
@@ -120,7 +124,7 @@ struct Conditions {
 pub(crate) struct Fleet {
     pub(crate) manifest: Manifest,
     pub(crate) directory: PathBuf,
-    binary: String,
+    pub(crate) binary: String,
     preload_library: PathBuf,
     /// By node. `None` until the launcher's process has been replaced.
     restarted_nodes: Vec<Mutex<Option<ChildProcess>>>,
@@ -399,8 +403,11 @@ impl Fleet {
     ) {
         let build_selector = |node: usize| json!({"server": self.manifest.nodes[node].server_id});
         let inside: Vec<_> = nodes.iter().copied().map(build_selector).collect();
-        let outside: Vec<_> = outside.map(build_selector).collect();
-        let cut = json!({"inside": inside, "outside": outside, "direction": direction});
+        let mut cut = json!({"inside": inside, "direction": direction});
+        // Without `outside`, the cut also applies to enrolled hosts.
+        if outside != (0..REPLICAS.end) {
+            cut["outside"] = outside.map(build_selector).collect();
+        }
         self.edit_conditions(|conditions| conditions.cuts.push(cut.clone()));
         action();
         self.edit_conditions(|conditions| conditions.cuts.retain(|other| *other != cut));

@@ -114,7 +114,7 @@ fn upgraded_agent_withdraws_a_local_rule_of_the_old_release() {
             let run_guard = std::sync::Arc::new(());
             let guard = std::sync::Arc::downgrade(&run_guard);
             scope.spawn(move || {
-                export_samples(fleet, &mut SmallRng::seed_from_u64(0), &|| {
+                export_samples(fleet, false, &mut SmallRng::seed_from_u64(0), &|| {
                     guard.strong_count() > 0
                 });
             });

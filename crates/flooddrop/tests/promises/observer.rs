@@ -15,6 +15,13 @@ pub(crate) const ALLOWLISTED_SOURCE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 /// Floods that have ended are probed while they are among this many latest ones.
 const RECENT_FLOOD_COUNT: usize = 4;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Subject {
+    Everything,
+    /// Only automatic rules, and no events, for a workload with long lists.
+    Floods,
+}
+
 fn select_probes(record: &Record, rules: &[Rule], random: &mut SmallRng) -> Vec<Probe> {
     let recent_writes = record.writes.iter().rev().take(12);
     let older_writes = (0..12).filter_map(|_| record.writes.choose(random));
@@ -37,10 +44,19 @@ fn select_probes(record: &Record, rules: &[Rule], random: &mut SmallRng) -> Vec<
     probes
 }
 
-fn fetch_observation(fleet: &Fleet, agent: usize, random: &mut SmallRng) -> Option<Observation> {
+fn fetch_observation(
+    fleet: &Fleet,
+    agent: usize,
+    subject: Subject,
+    random: &mut SmallRng,
+) -> Option<Observation> {
     let start_ms = read_clock_ms();
     let is_ready = fleet.is_ready(agent);
-    let mut listing = fleet.get_json(agent, "/v1/rules?limit=10000")?;
+    let path = match subject {
+        Subject::Everything => "/v1/rules?limit=10000",
+        Subject::Floods => "/v1/rules?origin=automatic",
+    };
+    let mut listing = fleet.get_json(agent, path)?;
     let rules: Vec<Rule> = serde_json::from_value(listing["rules"].take()).unwrap();
     let probes = select_probes(&fleet.lock_record(), &rules, random);
     let packets: Vec<_> = probes
@@ -72,6 +88,7 @@ fn fetch_observation(fleet: &Fleet, agent: usize, random: &mut SmallRng) -> Opti
 pub(crate) fn observe_agent(
     fleet: &Fleet,
     agent: usize,
+    subject: Subject,
     random: &mut SmallRng,
     is_running: &dyn Fn() -> bool,
 ) {
@@ -84,9 +101,10 @@ pub(crate) fn observe_agent(
                 last_event.map_or(0, |event| event.sequence),
             )
         };
-        let observation = fetch_observation(fleet, agent, random);
-        let events: Vec<Event> = fleet
-            .get_json(agent, &format!("/v1/events?after={sequence}"))
+        let observation = fetch_observation(fleet, agent, subject, random);
+        let events: Vec<Event> = (subject == Subject::Everything)
+            .then(|| fleet.get_json(agent, &format!("/v1/events?after={sequence}")))
+            .flatten()
             .map(|mut page| serde_json::from_value(page["events"].take()).unwrap())
             .unwrap_or_default();
         // A wrong state at start-up may be brief, so an agent that is not ready is polled faster.

@@ -6,11 +6,29 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+use crate::features::record::FeatureRecord;
 use crate::traffic::{IPV6_VICTIM, get_victim_address};
 
 pub(crate) fn read_clock_ms() -> u64 {
     let elapsed = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
     elapsed.as_millis().try_into().unwrap()
+}
+
+/// Returns whether `text`, which is an address, a prefix or a range, includes `victim`.
+pub(crate) fn covers_victim(text: &str, victim: Ipv4Addr) -> bool {
+    if let Some((first, last)) = text.split_once('-') {
+        let [first, last] = [first, last].map(|bound| bound.parse::<IpAddr>().unwrap());
+        return (first..=last).contains(&get_victim_address(victim));
+    }
+    let (network, length) = text.split_once('/').unwrap_or((text, "128"));
+    let difference = match (network.parse(), get_victim_address(victim)) {
+        (Ok(IpAddr::V4(network)), IpAddr::V4(address)) => {
+            u128::from(network.to_bits() ^ address.to_bits()) << 96
+        }
+        (Ok(IpAddr::V6(network)), IpAddr::V6(address)) => network.to_bits() ^ address.to_bits(),
+        _ => return false,
+    };
+    difference.leading_zeros() >= length.parse().unwrap()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,20 +65,10 @@ impl Rule {
     }
 
     pub(crate) fn covers_destination(&self, victim: Ipv4Addr) -> bool {
-        let text = self.addresses.dst_addr.as_deref().unwrap_or_default();
-        if let Some((first, last)) = text.split_once('-') {
-            let [first, last] = [first, last].map(|bound| bound.parse::<IpAddr>().unwrap());
-            return (first..=last).contains(&get_victim_address(victim));
-        }
-        let (network, length) = text.split_once('/').unwrap_or((text, "128"));
-        let difference = match (network.parse(), get_victim_address(victim)) {
-            (Ok(IpAddr::V4(network)), IpAddr::V4(address)) => {
-                u128::from(network.to_bits() ^ address.to_bits()) << 96
-            }
-            (Ok(IpAddr::V6(network)), IpAddr::V6(address)) => network.to_bits() ^ address.to_bits(),
-            _ => return false,
-        };
-        difference.leading_zeros() >= length.parse().unwrap()
+        covers_victim(
+            self.addresses.dst_addr.as_deref().unwrap_or_default(),
+            victim,
+        )
     }
 
     pub(crate) fn get_destination(&self) -> Option<Ipv4Addr> {
@@ -241,7 +249,7 @@ pub(crate) struct Flood {
     pub(crate) allowlisted_source: Ipv4Addr,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Record {
     pub(crate) rule_limit: usize,
     /// Each agent's processes, oldest first.
@@ -252,6 +260,7 @@ pub(crate) struct Record {
     pub(crate) floods: Vec<Flood>,
     /// The recoveries, alerts and verdicts that a scenario expected, and did not get in time.
     pub(crate) failed_expectations: Vec<String>,
+    pub(crate) features: FeatureRecord,
 }
 
 impl Record {

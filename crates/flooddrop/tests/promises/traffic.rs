@@ -20,6 +20,10 @@ const LEGITIMATE_SAMPLE_COUNT: usize = 4;
 pub(crate) const FLOOD_PPS: u32 = 2_400_000;
 /// The rate at a site that gives each of its agents one sample per interval.
 const SITE_PPS_PER_SAMPLE: u32 = 150_000;
+pub(crate) const UNATTACKED_DESTINATION: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
+/// The source of one sample per agent and interval, whose total a report must give.
+pub(crate) const COUNTED_SOURCE: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 1);
+pub(crate) const COUNTED_PPS: u64 = 50_000;
 /// Stands in the record for the victim `2001:db8::1`.
 pub(crate) const IPV6_VICTIM: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 6);
 
@@ -40,7 +44,7 @@ pub(crate) fn draw_header(probe: Probe, random: &mut SmallRng) -> Value {
     // 11.0.0.0 to 99.255.255.255 overlaps no source of an operator's rule.
     let random_source = Ipv4Addr::from_bits(random.random_range(11 << 24..100 << 24));
     let (source, destination, is_flood) = match probe {
-        Probe::Source(source) => (source, Ipv4Addr::new(203, 0, 113, 1), false),
+        Probe::Source(source) => (source, UNATTACKED_DESTINATION, false),
         Probe::Flood(victim) => (random_source, victim, true),
         Probe::Legitimate(victim) => (random_source, victim, false),
         Probe::Allowlisted { source, victim } => (source, victim, true),
@@ -70,7 +74,12 @@ pub(crate) fn draw_header(probe: Probe, random: &mut SmallRng) -> Value {
 }
 
 /// Sends each agent samples of normal traffic and of the record's current floods.
-pub(crate) fn export_samples(fleet: &Fleet, random: &mut SmallRng, is_running: &dyn Fn() -> bool) {
+pub(crate) fn export_samples(
+    fleet: &Fleet,
+    has_counted_traffic: bool,
+    random: &mut SmallRng,
+    is_running: &dyn Fn() -> bool,
+) {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let mut sequence_numbers = [0; AGENTS.end];
     let mut next_export = Instant::now();
@@ -81,6 +90,7 @@ pub(crate) fn export_samples(fleet: &Fleet, random: &mut SmallRng, is_running: &
             let mut probes: Vec<_> = (0..LEGITIMATE_SAMPLE_COUNT)
                 .map(|_| Probe::Legitimate(get_victim(random.random_range(0..VICTIM_COUNT))))
                 .collect();
+            probes.extend(has_counted_traffic.then_some(Probe::Source(COUNTED_SOURCE)));
             for flood in floods.iter().filter(|flood| flood.agents.contains(&agent)) {
                 let site_pps = flood.site_pps[(agent - flood.agents.start) / SERVERS_PER_SITE];
                 let sample_count =

@@ -12,8 +12,9 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::checkers::{CONVERGENCE_LIMIT_MS, SUPPRESSION_MS, TIME_TO_DROP_LIMIT_MS};
+use crate::features::{self, Load};
 use crate::fleet::{AGENTS, Fleet, REPLICAS, SERVERS_PER_SITE, SITE_COUNT, sleep_ms};
-use crate::observer::{ALLOWLISTED_SOURCE, observe_agent};
+use crate::observer::{ALLOWLISTED_SOURCE, Subject, observe_agent};
 use crate::record::{Flood, Operation, read_clock_ms};
 use crate::scenarios::{DISK_FAULTS, Scenario, Scenarios, restart_nodes, wait_until_ready};
 use crate::traffic::{FLOOD_PPS, export_samples, get_victim};
@@ -24,31 +25,48 @@ use crate::writer::{
 
 const WARM_UP_MS: u64 = 3000;
 
-fn fork_random(random: &mut SmallRng) -> SmallRng {
+pub(crate) fn fork_random(random: &mut SmallRng) -> SmallRng {
     SmallRng::seed_from_u64(random.random())
 }
 
-/// Runs every scenario once, and further phases until `duration` has passed.
-pub(crate) fn run_workload(fleet: &Fleet, scenarios: Scenarios, seed: u64, duration: Duration) {
+/// Runs every scenario once, and further phases until `duration` has passed. With `feature_load`,
+/// the clients are those of the feature workload.
+pub(crate) fn run_workload(
+    fleet: &Fleet,
+    scenarios: Scenarios,
+    feature_load: Option<Load>,
+    seed: u64,
+    duration: Duration,
+) {
     let random = &mut SmallRng::seed_from_u64(seed);
     configure_log(fleet, &mut fork_random(random));
-    thread::scope(|scope| {
-        // The clients stop when this is dropped, also by a panic.
-        let run_guard = Arc::new(());
-        for client_index in 0..=AGENTS.end + WRITER_COUNT {
-            let (mut random, guard) = (fork_random(random), Arc::downgrade(&run_guard));
-            scope.spawn(move || {
-                let is_running = || guard.strong_count() > 0;
-                match client_index.checked_sub(AGENTS.end) {
-                    None => observe_agent(fleet, client_index, &mut random, &is_running),
-                    Some(0) => export_samples(fleet, &mut random, &is_running),
-                    Some(_) => churn_rules(fleet, &mut random, &is_running),
-                }
-            });
-        }
+    let run_faults = |random: &mut SmallRng| {
         run_phases(fleet, scenarios, duration, random);
         start_flood(fleet, 0);
         sleep_ms(CONVERGENCE_LIMIT_MS + 500);
+    };
+    match feature_load {
+        Some(load) => features::run_clients(fleet, load, random, run_faults),
+        None => run_clients(fleet, random, run_faults),
+    }
+}
+
+fn run_clients(fleet: &Fleet, random: &mut SmallRng, run_faults: impl FnOnce(&mut SmallRng)) {
+    thread::scope(|scope| {
+        // The clients stop when this is dropped, also by a panic.
+        let run_guard = Arc::new(());
+        for index in 0..=AGENTS.end + WRITER_COUNT {
+            let (mut random, guard) = (fork_random(random), Arc::downgrade(&run_guard));
+            scope.spawn(move || {
+                let (random, is_running) = (&mut random, &|| guard.strong_count() > 0);
+                match index.checked_sub(AGENTS.end) {
+                    None => observe_agent(fleet, index, Subject::Everything, random, is_running),
+                    Some(0) => export_samples(fleet, false, random, is_running),
+                    Some(_) => churn_rules(fleet, random, is_running),
+                }
+            });
+        }
+        run_faults(random);
     });
 }
 

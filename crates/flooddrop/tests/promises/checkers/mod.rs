@@ -21,7 +21,11 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    fn check_condition(&mut self, condition: bool, describe_violation: impl FnOnce() -> String) {
+    pub(crate) fn check_condition(
+        &mut self,
+        condition: bool,
+        describe_violation: impl FnOnce() -> String,
+    ) {
         self.assertion_count += 1;
         if !condition {
             self.violations.push(describe_violation());
@@ -31,7 +35,7 @@ impl Report {
 
 pub(crate) type Checker = fn(&Record, &mut Report);
 
-pub(crate) const CHECKERS: [(&str, Checker); 20] = [
+pub(crate) const CHECKERS: &[(&str, Checker)] = &[
     ("P1 majority", durability::check_majority),
     ("P1 durability", durability::check_durability),
     ("P1 agreement", durability::check_agreement),

@@ -3,21 +3,17 @@
 use std::collections::BTreeMap;
 
 use super::{CONVERGENCE_LIMIT_MS, Report, TIME_TO_DROP_LIMIT_MS};
-use crate::record::{Fault, FaultKind, Observation, Probe, Record};
+use crate::record::{Fault, FaultKind, Probe, Record};
 
 /// Two elections at a 300 ms round trip, and two attempts of a client that time out.
 const REPLY_GAP_LIMIT_MS: u64 = 10_000;
 
-/// Returns the latest end of the selected faults that started before `observation` ended.
-fn find_last_fault_end(
-    record: &Record,
-    observation: &Observation,
-    is_selected: impl Fn(&Fault) -> bool,
-) -> u64 {
+/// Returns the latest end of the selected faults that started by `time_ms`.
+fn find_last_fault_end(record: &Record, time_ms: u64, is_selected: impl Fn(&Fault) -> bool) -> u64 {
     let faults = record
         .faults
         .iter()
-        .filter(|fault| fault.time.start <= observation.time.end && is_selected(fault));
+        .filter(|fault| fault.time.start <= time_ms && is_selected(fault));
     faults.map(|fault| fault.time.end).max().unwrap_or(0)
 }
 
@@ -29,7 +25,9 @@ fn find_save_times(record: &Record) -> BTreeMap<u64, u64> {
     let applied = record
         .list_events()
         .filter_map(|(_, event)| Some((event.revision?, event.time_unix_ms)));
-    let mut times: Vec<_> = acknowledged.chain(applied).collect();
+    let versions = (record.features.writes.iter())
+        .filter_map(|write| Some((write.get_revision()?, write.time.end)));
+    let mut times: Vec<_> = acknowledged.chain(applied).chain(versions).collect();
     times.sort_unstable();
     let (mut save_times, mut earliest_ms) = (BTreeMap::new(), u64::MAX);
     for (revision, time_ms) in times.into_iter().rev() {
@@ -43,22 +41,22 @@ fn find_save_times(record: &Record) -> BTreeMap<u64, u64> {
 /// minority of the replicas, leaders included, extends nothing, nor does that of the agent's disk.
 pub(crate) fn check_convergence(record: &Record, report: &mut Report) {
     let save_times = find_save_times(record);
-    for (agent, observation) in record.list_observations() {
-        let connected_ms = find_last_fault_end(record, observation, |fault| match fault.kind {
+    let observations =
+        (record.list_observations()).map(|(agent, it)| (agent, &it.time, it.revision));
+    let readings = (record.features.readings.iter()).map(|it| (it.agent, &it.time, it.revision));
+    for (agent, time, revision) in observations.chain(readings) {
+        let connected_ms = find_last_fault_end(record, time.end, |fault| match fault.kind {
             FaultKind::LogOutage => true,
             FaultKind::Storage(_) | FaultKind::Firewall => false,
             _ => fault.nodes.contains(&agent),
         });
-        let first_missing = save_times.range(observation.revision + 1..).next();
+        let first_missing = save_times.range(revision + 1..).next();
         let delay_ms = first_missing
             .map(|(_, &saved_ms)| saved_ms.max(connected_ms))
-            .map(|start_ms| observation.time.start.saturating_sub(start_ms));
+            .map(|start_ms| time.start.saturating_sub(start_ms));
         report.max_delay_ms = report.max_delay_ms.max(delay_ms);
         report.check_condition(delay_ms <= Some(CONVERGENCE_LIMIT_MS), || {
-            format!(
-                "agent {agent} at {:?}, revision {}, is {delay_ms:?} ms behind",
-                observation.time, observation.revision
-            )
+            format!("agent {agent} at {time:?}, revision {revision}, is {delay_ms:?} ms behind")
         });
     }
 }
@@ -90,7 +88,7 @@ pub(crate) fn check_time_to_drop(record: &Record, report: &mut Report) {
                 .iter()
                 .filter(|observation| interval.contains(&observation.time.end))
             {
-                let resumed_ms = find_last_fault_end(record, observation, |fault| {
+                let resumed_ms = find_last_fault_end(record, observation.time.end, |fault| {
                     fault.nodes.contains(&agent) && fault.kind == FaultKind::Pause
                 });
                 let start_ms = flood

@@ -8,8 +8,8 @@ use rand::rngs::SmallRng;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::{record_log_outage, restart_nodes, wait_until_ready};
-use crate::fleet::{AGENTS, Fleet, Node, REPLICAS, SERVERS_PER_SITE, SITE_COUNT};
+use super::{kill_nodes, record_log_outage, restart_nodes, wait_until_ready};
+use crate::fleet::{AGENTS, Fleet, Node, REPLICAS, SERVERS_PER_SITE, SITE_COUNT, sleep_ms};
 use crate::record::{Disk, Operation};
 use crate::workload::start_flood;
 use crate::writer::{allocate_source, send_invalid_write, send_write};
@@ -135,6 +135,36 @@ pub(super) fn rotate_keys(fleet: &Fleet, replicas: &[usize], random: &mut SmallR
             let nodes: Vec<_> = agents.chain([replica]).collect();
             reinstall_nodes(fleet, &nodes, Disk::Intact, random);
             wait_until_ready(fleet, nodes);
+        }
+    }
+    for agent in AGENTS {
+        send_invalid_write(fleet, agent, &old_token, "ttl_s", 401);
+    }
+}
+
+/// Rotates as docs/enrollment.md says: only the replicas get files. The leader is killed in each step.
+pub(super) fn rotate_keys_without_restarts(
+    fleet: &Fleet,
+    replicas: &[usize],
+    random: &mut SmallRng,
+) {
+    let old_token = fleet.manifest.get_token();
+    for name in ["introduce", "activate", "retire"] {
+        run_init(fleet, &["--rotate-keys", name]);
+        for &replica in replicas {
+            install_files(fleet, &fleet.manifest.nodes[replica]);
+        }
+        sleep_ms(random.random_range(0..2000));
+        let leader = replicas.iter().find(|&&node| fleet.is_leader(node));
+        let killed = [*leader.unwrap_or(&replicas[0])];
+        kill_nodes(fleet, &killed, Disk::Intact, || ());
+        fleet.wait_for_recovery(&format!("every agent has taken the step {name}"), || {
+            (fleet.get_json(0, "/v1/keys"))
+                .is_some_and(|keys| keys["step"] == name && keys["pending_count"] == 0)
+        });
+        if name == "activate" {
+            let output_directory = fleet.directory.join(OUTPUT_DIRECTORY);
+            fleet.manifest.load_tokens(&output_directory);
         }
     }
     for agent in AGENTS {

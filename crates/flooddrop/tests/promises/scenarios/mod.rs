@@ -1,6 +1,7 @@
 //! The fault scenarios. Each ends with every node running and connected.
 
 pub(crate) mod exchange;
+pub(crate) mod features;
 pub(crate) mod firewall;
 mod host;
 mod maintenance;
@@ -103,7 +104,7 @@ pub(crate) fn list_all_scenarios() -> Scenarios {
     scenarios
 }
 
-fn record_fault(fleet: &Fleet, kind: FaultKind, nodes: &[usize], action: impl FnOnce()) {
+pub(crate) fn record_fault(fleet: &Fleet, kind: FaultKind, nodes: &[usize], action: impl FnOnce()) {
     let start_ms = read_clock_ms();
     action();
     let fault = Fault {
