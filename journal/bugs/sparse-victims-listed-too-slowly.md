@@ -8,4 +8,5 @@
 - **Test.** `scattered_victims_with_one_sample_a_second_are_dropped_in_time`.
 
 **Second fix.** Seeds 53, 95 and 179 still failed, with matches that a service could send. At such a low rate, a vector is now credited only with its own share of the headers, and its victims are counted
-as a whole: the sample's chance clusters had each seemed easy to list. 19 of 20 seeds of the first two files pass. The other is split into parts before that test, and its last part has too few headers.
+as a whole: the sample's chance clusters had each seemed easy to list. A vector is no longer divided by prefixes of 4,096 blocks or more, which had left its last part with too few headers.
+Sixteen seeds each of the first two files pass.

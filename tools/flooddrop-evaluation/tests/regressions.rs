@@ -199,3 +199,8 @@ fn known_bug_few_bots_below_every_sites_threshold_are_dropped() {
 fn known_bug_gre_at_thousands_of_scattered_addresses_is_dropped_in_250_ms() {
     assert_case_passes("files tests/known-bugs/gre-at-scattered-addresses.toml --seed 3");
 }
+
+#[test]
+fn sparse_victims_that_are_unevenly_spread_are_dropped_in_time() {
+    assert_case_passes("floods --spread --seed 95");
+}
