@@ -103,3 +103,19 @@ fn legitimate_bursts_get_no_rule() {
         assert_eq!(report.automatic_rule_count, 0, "bursts of {duration_ms} ms");
     }
 }
+
+#[test]
+fn flood_beside_a_new_rule_for_its_port_gets_its_rule_without_a_periodic_round() {
+    let mut tables = String::new();
+    for (index, flags) in (0..).zip(["S", "A", "R", "FA"]) {
+        let start_s = 12.0 + 0.513 * f64::from(index);
+        writeln!(
+            tables,
+            "[[flow]]\nname = 'flood-{index}'\nkind = 'flood'\npps = 50e6\nstart_s = {start_s}\nduration_s = 0.3
+             fields = {{ dst_addr = '198.18.0.1', protocol = 'tcp', dst_port = 443, tcp_flags = '{flags}', length = 40, ttl = '230-250' }}"
+        )
+        .unwrap();
+    }
+    let time = find_worst_time(&run_site(15, &tables));
+    assert!(time <= TimeToDrop::Milliseconds(15), "{time}");
+}
