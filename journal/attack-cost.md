@@ -91,3 +91,25 @@ The VM's cores waited for its host's for the time in the first row, which explai
 With 80 floods per case at 581d2ef9, the medians were 22 to 23, 17 to 18 and 19 to 21 ms at 5x, 50x and 300x.
 
 The benchmark's times are about half of those in the table of stages above, also for the same old commit. That table's script has other floods and traffic; the difference was not traced.
+
+## The slowest floods
+
+**Random UDP ports are no longer the cause.** In virtual time at a site of 60, their mining takes 1.5 to 3.1 ms of CPU (the best of ten repetitions, with warm caches).
+The longest minings, of up to 19 ms, score legitimate FINs and resets on the whole baseline for 1.2 s after each rule. A miner does that about six times between the benchmark's floods, for 3 to 5 ms on average.
+That was left alone: mining less often would delay the floods whose evidence grows with their sample.
+
+Three causes showed even where computing takes no time, in 80 floods of the benchmark's vectors, 0.5 s apart:
+
+| cause | ms | change |
+| --- | --: | --- |
+| A rule of the last 2.5 s covers the victim and its port. Dense samples there were taken for its leak, and so the alarm for a false one | 28 to 60 | The alarm counts them. A leak also has the rule's SYN flag |
+| The count had enough samples for a rule, but too few for the full weight of three signals. The episode ended, and the next began 43 ms later | 60 | A candidate that the miner scored as a flood is counted again, with up to 160 samples |
+| An earlier flood's rule for the /22 expires just after this one has begun, before a status query has renewed it | 40 to 250 | None. The flood is dropped until then, and the benchmark's TTL of 1 s makes this frequent |
+
+Without the third, the worst time fell from 60 to 24 ms at 5x, and from 39 to 14 ms at 300x (one run each). The two changes were measured together, and not on real processes.
+
+## Bursts that look like floods
+
+A legitimate burst gets a rule if it has 27,000 packets in 40 ms and scores as a flood, as 500 probes that ping together do. Of 72 kinds of bursts of 5 and 20 ms, 2 got a rule with connection state and 10 without; in 0.3.0, 4 and 13.
+Until it ends, such a burst has the samples of a flood's beginning. A site can spare all bursts of 20 ms only by waiting longer than that, which excludes a time-to-drop of 15 ms.
+Waiting only for vectors without direct evidence would still put about 35 ms on ICMP, GRE and others (computed), so it was not built.

@@ -154,3 +154,27 @@ Ten seeds in virtual time, and one on real processes of a 32-core VM whose cores
 | Moved connections | Undecidable: all get the rule that passes 1 in 256 | The same |
 
 In the failing seed, also before these changes and 1 of 20, a FIN flood has no evidence of its own beside the crowd. It is then dropped only by a match for all eight vectors, which takes the crowd's late FINs too.
+
+### After the fixes for the crowd and for sparse floods
+
+The crowd's case is [fixed](bugs/crowd-lost-closing-segments.md), and passes seeds 1 to 100. The real processes ran the development profile, at load averages of 45 to 130 on 32 cores.
+
+| case | virtual: seeds of ten that pass, worst ms | real processes: seeds of three that pass, worst ms |
+| --- | --- | --- |
+| 1,000 customers | 10, 397 | 3, 1,394 |
+| 400 addresses in a /8, then a tunnel | 10, 39 | 3, 144 |
+| 78 victims of mixed TCP vectors | 10, 243 | 3, 361 |
+| 42 floods below every site's threshold | 10, 2,196 | **2**, 1,922. The third had no idle core: most floods took 3 to 5 s, and one passed |
+| Eight TCP vectors during a crowd | 10, 68 | 3, 81 |
+| Mixed flags at a quiet port | 10, 32 | 3, 53 |
+
+### What stays slower than in 0.3.0, and why
+
+| case | 0.3.0 | now | why it stays |
+| --- | --- | --- | --- |
+| GRE at 3,000 scattered addresses | One rule for the /8 | 3,000 rules in 0.3 to 0.6 s | The wide rule drops any other customer's new tunnel |
+| A flood with 175 victims (`floods --seed 115`) | One rule | The site drops it in 10 ms, and the other sites have all rules after 1.0 s | Probably the proposals' first window of 64, which bounds the leader's load when 300 sites propose at once. Not confirmed by a run |
+| Proxies that repeat one segment from every port | No rule with connection state | Rules that name them | Bots have the same packets, and passed in 0.3.0 |
+| Pulses over 3 s apart at a UDP service | One rule for its TTL | Each is detected anew | That rule admits no new client between the pulses |
+
+A flood that steps its port and length is not among them. It misses the target of 250 ms, because its first step comes after 333 ms, but 0.3.0 took 14.7 s.
