@@ -102,11 +102,12 @@ Three causes showed even where computing takes no time, in 80 floods of the benc
 
 | cause | ms | change |
 | --- | --: | --- |
-| A rule of the last 2.5 s covers the victim and its port. Dense samples there were taken for its leak, and so the alarm for a false one | 28 to 60 | The alarm counts them. A leak also has the rule's SYN flag |
+| A rule of the last 2.5 s covers the victim and its port. Dense samples there were taken for its leak, and so the alarm for a false one | 28 to 60 | The alarm counts them. The leak of a flood with constant flags also has its SYN flag |
 | The count had enough samples for a rule, but too few for the full weight of three signals. The episode ended, and the next began 43 ms later | 60 | A candidate that the miner scored as a flood is counted again, with up to 160 samples |
 | An earlier flood's rule for the /22 expires just after this one has begun, before a status query has renewed it | 40 to 250 | None. The flood is dropped until then, and the benchmark's TTL of 1 s makes this frequent |
 
 Without the third, the worst time fell from 60 to 24 ms at 5x, and from 39 to 14 ms at 300x (one run each). The two changes were measured together, and not on real processes.
+At first the SYN flag applied to floods of mixed flags too. Their 4% of SYNs then became a vector without evidence, and passed in 2 of 8 seeds.
 
 ## Bursts that look like floods
 

@@ -204,3 +204,8 @@ fn known_bug_gre_at_thousands_of_scattered_addresses_is_dropped_in_250_ms() {
 fn sparse_victims_that_are_unevenly_spread_are_dropped_in_time() {
     assert_case_passes("floods --spread --seed 95");
 }
+
+#[test]
+fn rare_flags_of_a_sparse_flood_at_a_closed_port_are_dropped() {
+    assert_case_passes("floods --spread --seed 132");
+}

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use flooddrop_core::tcp_flags::SYN;
 use flooddrop_core::{
     Connection, ConnectionSet, Field, Fragment, Match, PacketHeader, TcpFlagsMatch, ValueRange,
     protocol,
@@ -75,6 +76,10 @@ pub(super) fn build_signature(vector: &Vector, min_percent: u64) -> Match {
     } else {
         Some(Connection::Closed.into())
     };
+    // A sample of mixed flags lacks their rare values, and no service needs those at a closed port.
+    if signature.connection == Some(Connection::Closed.into()) {
+        (signature.tcp_flags).take_if(|flags| flags.mask != u8::MAX && flags.value & SYN == 0);
+    }
     // QUIC's opening packets are too few to protect by sampling, and no client connects without one.
     let is_quic = signature.get_range(Field::DstPort) == Some(ValueRange::exact(HTTPS_PORT.into()))
         && signature.get_range(Field::PayloadPrefix).is_none()
