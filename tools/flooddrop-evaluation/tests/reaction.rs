@@ -323,3 +323,16 @@ fn distant_site_renews_a_retracted_rule_before_it_expires() {
     ];
     assert_dropped(&run_game_floods(fleet, "", &schedules, "40-1200"));
 }
+
+#[test]
+#[should_panic(expected = "leaked_fraction is")]
+fn known_bug_pulses_whose_rule_refuses_new_players_are_detected_once() {
+    let schedule = "pps = 1.5e6, pulse = { on_s = 0.5, off_s = 3.5 }";
+    let flows = [format_players(), format_game_flood(schedule, "40-1200")];
+    let report = run_flows_until(28, &format_fleet(1, 3), "", &flows);
+    let leaked_fraction = report.leaked_fraction.unwrap();
+    assert!(
+        leaked_fraction < 0.05,
+        "leaked_fraction is {leaked_fraction}"
+    );
+}
