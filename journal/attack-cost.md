@@ -107,6 +107,7 @@ Three causes showed even where computing takes no time, in 80 floods of the benc
 | An earlier flood's rule for the /22 expires just after this one has begun, before a status query has renewed it | 40 to 250 | None. The flood is dropped until then, and the benchmark's TTL of 1 s makes this frequent |
 
 Without the third, the worst time fell from 60 to 24 ms at 5x, and from 39 to 14 ms at 300x (one run each). The two changes were measured together, and not on real processes.
+Beside a crowd the alarm still ignores them: counting them there delayed the third vector of one case from 280 to 370 ms (medians of 20 seeds).
 At first the SYN flag applied to floods of mixed flags too. Their 4% of SYNs then became a vector without evidence, and passed in 2 of 8 seeds.
 
 ## Bursts that look like floods
