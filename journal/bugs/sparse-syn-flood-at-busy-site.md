@@ -16,3 +16,4 @@
 - **Another fault in the same file.** Its flood of random ICMP codes got a rule for codes 5 to 255 in one seed, so that 2% passed. The codes below path MTU discovery's lay outside the range that 24 headers suggested. The range of a one-byte field now includes the widest gap that its sample may have.
 - **Not explained.** Why 0.3.0's servers had better luck.
 - **Tests.** `flood_stands_out_after_all_counts_have_fallen`, `kind_is_unknown_unless_the_baseline_or_a_recent_count_has_it`, `small_sample_of_random_icmp_codes_keeps_the_lowest_codes`.
+- **The sweep.** With this and the other fixes for sparse floods, 23 of the first 210 seeds of `floods --spread` miss a target, against 33 before and 30 in 0.3.0. Of those, 0.3.0 passes only seed 196, whose file takes 1.8 to 3.2 s in six seeds, and 2.3 to 2.8 s in 0.3.0.
