@@ -15,7 +15,7 @@ At 3 cores, the rule stream took 56% of the time: 20% in the control thread, 29%
 | --- | --- |
 | Before a timeout, the control thread handled up to 256 queued frames of the log without reading the site's socket or writing to its subscribers. With 2% of a core, that can take 10 s (computed) | The backlog pauses for both after 2 ms |
 | An enforcer that was behind still copied and published the filter's pages for each batch | It merges queued batches, up to 2,048 changes |
-| A server that misses two rounds is asked for small datagrams at once. A slow one reads that request after it has answered, and took it for loss. 1,054 of the run's 2,183 false alarms were on the tenth of the VMs with the most stolen time, and none on the tenth with the least | A round in which the server's own timers were late is no evidence |
+| A server that misses two rounds is asked for small datagrams at once. A slow one reads that request after it has answered, and took it for loss. 1,054 of the run's 2,183 false alarms were on the tenth of the VMs with the most stolen time, and none on the tenth with the least | A round in which the server's own timers were late is no evidence, [if a full datagram has arrived](bugs/busy-servers-missed-small-mtu.md) |
 | The budget of datagrams samples the combiner's retransmissions, and slow servers seldom combine. With every server descheduled in simulation, 8 of 12 seeds exceeded the idle limit, by up to 16% | A delayed combiner adds one datagram. 2 of 16 seeds exceed it, by up to 2% |
 
 | the attack, until the last server drops it | before | with the first three changes |

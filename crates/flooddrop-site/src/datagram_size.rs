@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use flooddrop_core::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::fragment::FragmentMask;
+use crate::fragment::{FragmentMask, PayloadFragment, count_datagrams};
 use crate::round_clock::RoundClock;
 
 /// With 10% random loss, this many consecutive rounds need the fallback once in 400,000.
@@ -53,6 +53,8 @@ impl DatagramSize {
 #[derive(Default)]
 pub(crate) struct BlackHoleDetector {
     has_lost_full_datagram: bool,
+    /// Whether a datagram of the open round's result had more than one fragment.
+    has_received_full_datagram: bool,
     /// The consecutive rounds that lost one.
     loss_round_count: u32,
     small_until_round: u64,
@@ -92,12 +94,19 @@ impl BlackHoleDetector {
             size == DatagramSize::Small && missing & SECOND_FRAGMENT != 0;
     }
 
+    pub(crate) fn record_result_fragment(&mut self, fragment: &PayloadFragment<'_>) {
+        self.has_received_full_datagram |= count_datagrams(fragment.bytes, DatagramSize::Small) > 1;
+    }
+
     /// A full queue explains the round's loss, and small datagrams would add to it. A server that waits
-    /// for a core reads requests which its datagram has crossed, so its round is no evidence either way.
+    /// for a core reads requests which its datagram has crossed, so its round is no evidence either way
+    /// if a full datagram has arrived.
     pub(crate) fn close_round(&mut self, round: u64, clock: &RoundClock) {
         let has_lost = std::mem::take(&mut self.has_lost_full_datagram) && !clock.has_full_queue;
+        let is_ambiguous =
+            std::mem::take(&mut self.has_received_full_datagram) && clock.is_delayed();
         self.loss_round_count = if has_lost {
-            (self.loss_round_count).saturating_add((!clock.is_delayed()).into())
+            (self.loss_round_count).saturating_add((!is_ambiguous).into())
         } else {
             0
         };
@@ -116,16 +125,23 @@ mod tests {
 
     use super::*;
     use crate::config::ExchangeKind;
-    use crate::fragment::ALL_FRAGMENTS;
+    use crate::fragment::{ALL_FRAGMENTS, DATAGRAM_PAYLOAD_BYTES, split_payload};
 
     #[test]
-    fn repeated_requests_reduce_the_size_only_while_timers_are_punctual() {
-        for (lateness_ms, expected) in [(0, DatagramSize::Small), (20, DatagramSize::Full)] {
+    fn repeated_requests_reduce_the_size_unless_timers_are_late_and_full_datagrams_arrive() {
+        use DatagramSize::{Full, Small};
+        let result = [0; 2 * DATAGRAM_PAYLOAD_BYTES];
+        for (lateness_ms, result_size, expected) in
+            [(0, Full, Small), (20, Full, Full), (20, Small, Small)]
+        {
             let mut clock = RoundClock::new(ExchangeKind::default(), 0, MonotonicTime::ZERO);
             let mut detector = BlackHoleDetector::default();
             for round in 1..10 {
                 clock.record_timer_lateness(Duration::from_millis(lateness_ms));
-                detector.record_request(ALL_FRAGMENTS, DatagramSize::Small);
+                detector.record_request(ALL_FRAGMENTS, Small);
+                for fragment in split_payload(&result, ALL_FRAGMENTS, result_size) {
+                    detector.record_result_fragment(&fragment);
+                }
                 detector.close_round(round, &clock);
             }
             assert_eq!(detector.get_size(10), expected);

@@ -113,3 +113,21 @@ fn loss_at_full_receive_queues_is_not_taken_for_a_small_mtu() {
         }
     }
 }
+
+#[test]
+fn descheduled_servers_detect_a_small_mtu() {
+    let mut simulation = Simulation::start(ExchangeKind::Combiner, 60, 1);
+    simulation.sizes = SummarySizes {
+        contribution_bytes: 1500,
+        merged_bytes: 7000,
+    };
+    simulation.deschedule_probability = 1.0;
+    simulation.run_for(2000);
+    for server in &mut simulation.servers {
+        server.mtu = Some(576);
+    }
+    simulation.run_for(10_000);
+    let sites = simulation.servers.iter().filter_map(|it| it.site.as_ref());
+    let small_count = (sites.filter(|site| site.datagram_size() == DatagramSize::Small)).count();
+    assert!(small_count >= 50, "{small_count} of 60 servers");
+}
