@@ -179,12 +179,14 @@ impl Session<'_> {
 
     /// Refuses a request for keys that does not come from the host's `address`. Nothing else tells a
     /// host of the inventory from the holder of `authority.json`, which has that host's private key.
-    fn check_source(&self, address: IpAddr) -> Result<(), Refusal> {
+    fn check_source(&self, address: IpAddr, has_current_keys: bool) -> Result<(), Refusal> {
         let (server, address) = (self.peer.server, address.to_canonical());
         let source = self.certificate.source_address.map(|it| it.to_canonical());
         let source = source.ok_or_else(|| build_failure("the connection has closed"))?;
-        // Such a host cannot connect from its address, and only it has its recorded key.
-        let is_exempt = Host::has_enrolled_number(server) && source.is_ipv4() != address.is_ipv4();
+        // A host of the other family cannot connect from its address. Only an enrolled one has its
+        // recorded key. A listed one gets no keys, and only confirms those from `init`.
+        let is_exempt = source.is_ipv4() != address.is_ipv4()
+            && (Host::has_enrolled_number(server) || has_current_keys);
         if source == address || is_exempt {
             return Ok(());
         }
@@ -199,11 +201,9 @@ impl Session<'_> {
     /// Commits what the peer has shown, and returns its credentials without a certificate.
     async fn record_keys(
         &self,
-        host: &EnrolledHost,
         step: u32,
         next_key: Option<&[u8]>,
     ) -> Result<Credentials, Refusal> {
-        self.check_source(host.endpoint.address.ip())?;
         let (issuer, certificate) = (self.get_issuer()?, &self.certificate);
         let report = KeyReport {
             identity: self.peer,
@@ -224,7 +224,8 @@ impl Session<'_> {
                 .with_message(format!("{} has its files from the inventory", self.peer))
         })?;
         let host = self.describe_host(self.peer).await?;
-        let mut credentials = self.record_keys(&host, 0, None).await?;
+        self.check_source(host.endpoint.address.ip(), false)?;
+        let mut credentials = self.record_keys(0, None).await?;
         let settings = &self.get_issuer()?.settings;
         // The replicas may have taken a step since they issued the first certificate.
         credentials.certificate_pem = self.issue_certificate(&host, public_key)?;
@@ -268,11 +269,13 @@ impl Session<'_> {
             [self.get_key_step(), step].map(KeyGenerations::get_generation);
         let next_key = (generation < own_generation).then_some(&next_key[..]);
         let host = self.describe_host(identity).await?;
-        let mut credentials = self.record_keys(&host, step, next_key).await?;
+        let has_current_keys = step >= self.get_key_step();
+        self.check_source(host.endpoint.address.ip(), has_current_keys)?;
+        let mut credentials = self.record_keys(step, next_key).await?;
         if let Some(public_key) = next_key {
             credentials.certificate_pem = self.issue_certificate(&host, public_key)?;
         }
-        Ok((step < self.get_key_step()).then_some(credentials))
+        Ok((!has_current_keys).then_some(credentials))
     }
 
     async fn measure_key_progress(&self) -> Result<KeyProgress, Refusal> {
