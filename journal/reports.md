@@ -59,7 +59,9 @@ announces by itself if none answers. With 20 sites of 2 agents, a 200 ms round t
 That included killing half of all agents, and all of them. The start came 1.3 to 2.5 s after the flood's, and the end 6.0 to 6.8 s after it stopped.
 
 At 300 sites of one agent, four floods gave 46 to 104 notifications each, and each report lacked three sites. Every site connects to the same three candidates, and an agent took only 256 query connections.
-It now takes one more for each site. A candidate that cannot answer within 2.5 s still makes every site announce: with 300 unoptimized agents on a host with a load average of 300, one flood gave 391 notifications.
+It now takes one more for each site. On an otherwise idle 32-core VM, with a 200 ms round trip and one run each, a flood at all 300 then gave one start and one end, 3.8 s after it began and 6.2 s after it stopped.
+One that reached them over 5 s also gave one update. When the announcer was killed, another site sent a start 14 s later, and the end. The reports had every running site, and 85, 98 and 99% of the packets.
+A candidate that cannot answer within 2.5 s still makes every site announce: with 300 unoptimized agents on a host with a load average of 300, one flood gave 391 notifications.
 
 ## Past verdicts
 
