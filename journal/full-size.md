@@ -167,3 +167,10 @@ P1, P2 and P5 held, and no legitimate packet was dropped. It was one run, of 337
 1. **Does the upgrade from 0.3.0 still keep the promises?** Since its last run, `upgrade finish` also moves the directory into the log, and starts stepwise lists and one notification for each flood. That needs 300 sites, but not 60 servers in each: 300 x 6 on 40 VMs.
 2. **Do 18,000 agents keep the promises if no VM gets more agents than it can run?** The agents now [put a round ahead of a backlog](starved-agents.md). Each VM first runs one site for 15 s, and gets a weight from its share of busy and stolen time.
    The scenario is unchanged, and so is the cluster: 250 VMs of 8 cores for the agents.
+
+### The upgrade
+
+The first run, of e92ebfe5, kept all five promises but **failed**: 149 writes got 503 without a fault, of 22,200. The ten that the report lists all went through agents of 0.3.0.
+The new leader was on a 4-core VM that lost 48% of its time, and the agents of 0.3.0 still took their 600 uncompressed streams from it, about 100 Mbit/s.
+The VM's tunnel levelled off at 124 Mbit/s. The median write took 1.1 to 1.9 s instead of 0.5 s, until two thirds of the agents were upgraded.
+That leaves a question: was it the VM, or does a new leader serve old agents worse than an old one? The second run gives the replicas 8 cores, as the run of 18,000 does.
