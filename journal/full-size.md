@@ -174,3 +174,17 @@ The first run, of e92ebfe5, kept all five promises but **failed**: 149 writes go
 The new leader was on a 4-core VM that lost 48% of its time, and the agents of 0.3.0 still took their 600 uncompressed streams from it, about 100 Mbit/s.
 The VM's tunnel levelled off at 124 Mbit/s. The median write took 1.1 to 1.9 s instead of 0.5 s, until two thirds of the agents were upgraded.
 That leaves a question: was it the VM, or does a new leader serve old agents worse than an old one? The second run gives the replicas 8 cores, as the run of 18,000 does.
+
+That run, of e408c9b9, **passed**, with no lapse and no unexplained write. A new leader took 0.48 s for the median write of the old agents, as the old one had, and sent the same 95 Mbit/s. So it was the VM.
+An upgrade does need 0.3.0's bandwidth until the agents are done: the leader's fell from 95 to 15 Mbit/s with them, and to 4 after `upgrade finish`.
+
+| flood | phase | 50% | 90% | 99% | last | computing / network / disk / stolen / waiting, % |
+| --- | --- | --: | --: | --: | --: | --- |
+| dns-reflection | attacked sites | 207 | 250 | 498 | 836 | 35 / 2 / 0 / 17 / 47 |
+| lone-old-release | other sites | 561 | 590 | 743 | 824 | 15 / 1 / 0 / 16 / 67 |
+| lone-mixed-replicas | other sites | 529 | 537 | 596 | 728 | 18 / 1 / 0 / 12 / 69 |
+| lone-mixed-agents | other sites | 516 | 614 | 651 | 1,107 | 18 / 2 / 0 / 7 / 73 |
+| lone-new-release | other sites | 606 | 611 | 630 | 672 | 13 / 1 / 0 / 6 / 80 |
+
+The first cluster also ran `full-size.toml` at 300 x 6, which passed with no lapse. Single floods reached 99% in 647 to 699 ms, and in 1.3 s as the leader died. The attack took 0.37, 0.69 and 2.0 s (50%, 90%, last).
+Both clusters together took 55 core-hours.
