@@ -31,4 +31,4 @@ The benchmark has only 100,000.
 
 ## Remaining
 
-A socket is still missing for up to 8 s if it was restored with `TCP_REPAIR` and has sent nothing. So is one on an interface that came up since the agent's last read of samples, until its next read.
+A socket is still missing for up to 8 s if it was restored with `TCP_REPAIR` and has sent nothing. So is one on an interface that came up since the agent's last read of samples, until its next read, unless its SYN-ACK [arrives on an attached interface](new-interface-lost-syn-acks.md).

@@ -266,9 +266,12 @@ fn check_capabilities() -> io::Result<()> {
 /// Removes the programs that an [`XdpDataPlane`](crate::XdpDataPlane) with `config` has left pinned.
 /// That data plane must have been dropped.
 pub fn detach(config: &XdpConfig) -> io::Result<()> {
-    let pins = Pins::open(config.pin_directory.as_deref())?;
+    let mut pins = Pins::open(config.pin_directory.as_deref())?;
     dispatcher::detach_components(&pins, &[])?;
+    // The filter goes first: it relies on the handshake recorders, and detaching them can take seconds.
+    pins.retain_objects(handshake_recorder::PIN_PREFIX)?;
     pins.remove_unused_objects()?;
+    (pins.list_names()?.iter()).try_for_each(|name| pins.remove_object(name))?;
     drop(pins);
     let interfaces = config
         .interfaces

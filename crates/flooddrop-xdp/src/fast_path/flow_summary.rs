@@ -221,8 +221,8 @@ impl FlowSummary {
         }
     }
 
-    /// Adds the flows that are older than `side`, lets the filter read it, and clears the other side.
-    /// Without a list of `sockets`, the filter still looks those up.
+    /// Adds the flows that are older than `side`, and lets the filter read it. A change of sides clears
+    /// the other one. Without a list of `sockets`, the filter still looks those up.
     pub(crate) fn complete_side(
         &self,
         side: usize,
@@ -255,8 +255,12 @@ impl FlowSummary {
                 self.insert_hash(side, set, hash);
             }
         }
+        let is_rotation = self.get_complete_side() != Some(side);
         self.set_complete_side(Some(side), has_sockets);
-        // A lookup that has read the other side sees the change of sides afterwards.
-        self.clear_side(1 - side, read_time_ns);
+        // Clearing at each change of an interface would postpone the next rotation indefinitely.
+        if is_rotation {
+            // A lookup that has read the other side sees the change of sides afterwards.
+            self.clear_side(1 - side, read_time_ns);
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Reads and writes the Bloom filters of `fast_path::flow_summary`, for the hash in `packet.flow_hash`.
 
+use flooddrop_core::tcp_flags;
+
 use super::flow_table::hash_flow;
 use super::{Code, Packet};
 use crate::assembler::{Expression, Label, Memory, Operand, RESULT, Register, SPARE, at};
@@ -36,13 +38,16 @@ pub(super) fn check_absence(
     );
 }
 
-/// Like [`check_absence`] for a TCP flow, which then has no socket either.
+/// Like [`check_absence`] for a TCP flow, which then has no socket either. A SYN-ACK always needs the
+/// lookup: its SYN can have left through an interface that the agent has not seen yet.
 pub(super) fn check_socket_absence(
     code: &mut Code,
     packet: Memory<Packet>,
     offset: Register,
     may_be_present: Label,
 ) {
+    let has_syn = at!(packet.header.tcp_flags).has_any_bit(tcp_flags::SYN);
+    code.jump_if(has_syn, may_be_present);
     let header = RESULT.dereference::<SummaryHeader>();
     check_side(
         code,

@@ -2,12 +2,14 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
 
 use flooddrop_core::tcp_flags::{ACK, SYN};
 use flooddrop_core::{Action, Connection, FilterChange, RuleId, Verdict};
 use flooddrop_filter::DataPlane;
 use flooddrop_xdp::testing::{
-    PinDirectory, age_summary, disable_socket_summary, has_socket_summary, set_hot_rules,
+    PinDirectory, age_summary, disable_socket_summary, get_summary_side, has_socket_summary,
+    set_hot_rules,
 };
 use flooddrop_xdp::{XdpConfig, XdpDataPlane};
 use rand::rngs::SmallRng;
@@ -52,6 +54,102 @@ fn has_egress_links(network: &Network) -> bool {
     !(network.server.run_command("uname -r").unwrap()).starts_with("6.1.")
 }
 
+/// Returns the number of pins whose name contains `text`.
+fn count_pins(pins: &PinDirectory, text: &str) -> usize {
+    let entries = std::fs::read_dir(pins.get_path()).into_iter().flatten();
+    let names = (entries.flatten()).map(|entry| entry.file_name().into_string().unwrap());
+    names.filter(|name| name.contains(text)).count()
+}
+
+/// Adds an uplink after the last read of samples, as while the agent is paused or restarts.
+fn add_unrecorded_uplink(network: &Network) -> XdpDataPlane {
+    let data_plane = create_data_plane(&build_server_config());
+    start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
+    wait_for_socket_summary(&data_plane);
+    add_uplink(network);
+    data_plane
+}
+
+#[test]
+#[ignore = "needs root"]
+fn hot_rule_spares_the_replies_to_a_syn_that_left_through_a_new_interface() {
+    let network = Network::create();
+    let data_plane = add_unrecorded_uplink(&network);
+    let command = "ip route delete 192.0.2.1 dev eth1";
+    network.client.run_command(command).unwrap();
+    let command = "ip neighbor add 192.0.2.2 lladdr 02:00:00:00:00:02 dev eth1";
+    network.server.run_command(command).unwrap();
+    let listener = (network.client).run_inside(|| TcpListener::bind("192.0.2.2:80").unwrap());
+    let socket = TcpStream::connect_timeout(&listener.local_addr().unwrap(), TIMEOUT).unwrap();
+    transfer_bytes(&listener.accept().unwrap().0, &socket);
+    assert_eq!(data_plane.get_totals().dropped.packets, 0);
+    let (peer, local) = (([192, 0, 2, 2], 81).into(), socket.local_addr().unwrap());
+    let unsolicited_reply = build_segment(peer, local, SYN | ACK);
+    assert!(is_dropped(&data_plane, &unsolicited_reply));
+}
+
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "the moved connection is dropped")]
+fn known_bug_hot_rule_drops_a_connection_that_moves_from_a_new_interface() {
+    let network = Network::create();
+    let listener = TcpListener::bind("192.0.2.1:80").unwrap();
+    let data_plane = add_unrecorded_uplink(&network);
+    let [client, server] = connect_tcp(&network, &listener);
+    let [source, destination] = [client, server].map(|it| it.local_addr().unwrap());
+    assert!(
+        !is_dropped(&data_plane, &build_segment(source, destination, ACK)),
+        "the moved connection is dropped"
+    );
+}
+
+/// A side that is never cleared fills up, and then saves no lookup.
+#[test]
+#[ignore = "needs root"]
+fn summary_rotates_while_interfaces_keep_changing() {
+    let network = Network::create();
+    let data_plane = create_data_plane(&build_server_config());
+    start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
+    let (first_side, mut mtu) = (get_summary_side(&data_plane), 2000);
+    wait_until(|| {
+        mtu += 1;
+        let command = format!("ip link set lo mtu {mtu}");
+        network.server.run_command(&command).unwrap();
+        wait_for_socket_summary(&data_plane);
+        std::thread::sleep(Duration::from_millis(500));
+        get_summary_side(&data_plane) != first_side
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn detach_removes_the_filter_before_the_programs_of_other_interfaces() {
+    const LINK_COUNT: usize = 8;
+    let (network, pins) = (Network::create(), PinDirectory::create().unwrap());
+    if !has_egress_links(&network) {
+        return;
+    }
+    let config = XdpConfig {
+        pin_directory: Some(pins.get_path()),
+        ..build_server_config()
+    };
+    for name in (1..=LINK_COUNT).map(|index| format!("eth{index}")) {
+        (network.server.connect_to(&name, &network.client, &name)).unwrap();
+    }
+    let data_plane = create_data_plane(&config);
+    start_hot_rule(&data_plane, Action::Drop, UNCONNECTED_ACKS);
+    wait_for_socket_summary(&data_plane);
+    drop(data_plane);
+    assert_eq!(count_pins(&pins, "handshakes"), LINK_COUNT);
+    assert_eq!(count_pins(&pins, "xdp"), 1);
+    std::thread::scope(|scope| {
+        scope.spawn(|| flooddrop_xdp::detach(&config).unwrap());
+        wait_until(|| count_pins(&pins, "handshakes") < LINK_COUNT);
+        assert_eq!(count_pins(&pins, "xdp"), 0);
+    });
+    assert_eq!(count_pins(&pins, "flooddrop-"), 0);
+}
+
 #[test]
 #[ignore = "needs root"]
 fn hot_rule_spares_a_socket_whose_handshake_used_another_interface() {
@@ -80,11 +178,7 @@ fn summary_replaces_the_socket_lookup_beside_other_interfaces_and_has_their_hand
         pin_directory: Some(pins.get_path()),
         ..build_server_config()
     };
-    let count_links = || {
-        let entries = std::fs::read_dir(pins.get_path()).unwrap();
-        let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
-        names.filter(|name| name.contains("handshakes")).count()
-    };
+    let count_links = || count_pins(&pins, "handshakes");
     add_uplink(&network);
     let commands = "ip tuntap add tun0 mode tun
                     ip link set tun0 up
