@@ -140,6 +140,8 @@ impl UpstreamSet {
             UpstreamKind::Peer => false,
             UpstreamKind::Hub => {
                 upstream.is_live()
+                    // The greeting precedes the first report, which tells of a divergence.
+                    && upstream.relay_status.is_some()
                     && upstream.diverged_from.is_none()
                     && !upstream.probe.has_failed()
             }

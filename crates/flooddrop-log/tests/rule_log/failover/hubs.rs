@@ -350,3 +350,26 @@ fn every_site_learns_of_a_divergence_and_adopts_the_log() {
         count_streams(fleet) == HUB_COUNT
     });
 }
+
+#[test]
+fn empty_site_waits_for_the_first_report_of_a_diverged_hub() {
+    let mut fleet = start_fleet(Vec::new());
+    let backup = fleet.copy_leader_machine();
+    fleet.execute_operation(0, build_import(5)).unwrap();
+    fleet.wait_until_current(Duration::from_secs(1));
+    fleet.restart_replicas(&build_genesis(build_policy()), &backup, 1);
+    fleet.run_for(Duration::from_secs(6));
+    // Each hub's greeting then arrives before its first report, with other events between them.
+    let empty_agents = list_agents(SITE_COUNT - 1..SITE_COUNT);
+    fleet.network.slow_senders = list_agents(0..2 * HUB_COUNT).map(get_agent_id).collect();
+    fleet.network.slow_receivers = empty_agents.clone().map(get_agent_id).collect();
+    fleet.network.slow_bytes_per_ms = 20;
+    for index in empty_agents.clone() {
+        fleet.restart_agent(index, LogState::default());
+    }
+    fleet.run_for(Duration::from_secs(5));
+    for index in empty_agents {
+        let cursor = fleet.agents[index].client.state().cursor();
+        assert_eq!(cursor, fleet.leader_state().cursor());
+    }
+}
