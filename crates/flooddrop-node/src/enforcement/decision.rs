@@ -10,9 +10,8 @@ use flooddrop_detect::{
 };
 use flooddrop_log::{EncodedRule, LogState, RefusalKind};
 
-use super::merged_rules::{COPY_REASON_PREFIX, is_orphaned_copy};
+use super::merged_rules::{format_copy_reason, is_orphaned_copy};
 use super::{Enforcement, EnforcementContext, is_permitted};
-use crate::EnforcementLevel;
 use crate::local_rules::{EndCause, LocalRule, MAX_LOCAL_RULES};
 use crate::site_view::SiteView;
 
@@ -32,7 +31,7 @@ pub(super) enum MatchSource {
     Mined,
     Imported(ImportCause),
     GlobalRule(RuleId),
-    MergedRule(RuleId),
+    MergedRule { id: RuleId, successor: RuleId },
     Saturation(SaturationCause),
 }
 
@@ -290,7 +289,9 @@ impl Enforcement {
                     MatchSource::Imported(cause) => Some(cause.get_reason().into()),
                     MatchSource::Saturation(cause) => Some(cause.get_reason().into()),
                     MatchSource::GlobalRule(id) => Some(format!("copy of rule {id}").into()),
-                    MatchSource::MergedRule(id) => Some(format!("{COPY_REASON_PREFIX}{id}").into()),
+                    MatchSource::MergedRule { id, successor } => {
+                        Some(format_copy_reason(id, successor).into())
+                    }
                 },
                 ..Author::new(self.site, site.control.author.server)
             },
@@ -302,7 +303,7 @@ impl Enforcement {
             ..LocalRule::new(rule, site.status.round, ttl, clock.now + ttl)
         };
         // The site has reported no flood, so only the successor's hold keeps such a copy.
-        if matches!(source, MatchSource::MergedRule(_)) {
+        if matches!(source, MatchSource::MergedRule { .. }) {
             (entry.deadline, entry.is_proposed) = (entry.get_idle_deadline(clock.now), false);
         }
         if replaced_ids.is_empty() {
@@ -343,10 +344,10 @@ impl Enforcement {
         entry: LocalRule,
     ) -> bool {
         // A server without a current policy checks its rules when it starts to enforce them.
-        if self.is_active() && !is_permitted(state, &self.suppressions, &entry.rule.matcher) {
-            return false;
-        }
-        if self.level == EnforcementLevel::Full && is_orphaned_copy(state, &entry.rule) {
+        if self.is_active()
+            && (!is_permitted(state, &self.suppressions, &entry.rule.matcher)
+                || is_orphaned_copy(now, state, &entry))
+        {
             return false;
         }
         let id = entry.rule.id;

@@ -12,11 +12,12 @@ use flooddrop_log::{EncodedRule, LogState};
 
 use super::decision::MatchSource;
 use super::{Enforcement, EnforcementContext};
-use crate::local_rules::MAX_LOCAL_RULES;
+use crate::local_rules::{LocalRule, MAX_LOCAL_RULES};
 use crate::site_view::SiteView;
 
-/// The start of a copy's reason. The merged rule's ID follows.
-pub(super) const COPY_REASON_PREFIX: &str = "copy of merged rule ";
+/// A copy's reason is the prefix, the merged rule's ID, the separator and the successor's ID.
+const COPY_REASON_PREFIX: &str = "copy of merged rule ";
+const COPY_REASON_SEPARATOR: &str = ", replaced by ";
 /// Limits the remembered rules, and the local rules beside which a copy is added.
 const MAX_MERGED_RULES: usize = MAX_LOCAL_RULES / 2;
 /// A successor with this many merged rules gets only those that have matched a sample here.
@@ -91,12 +92,28 @@ impl MergedRules {
     }
 }
 
-/// Returns whether `rule` is a copy of a merged rule, and no automatic rule of `state` covers it.
-/// A peer that lags behind the log can make such a copy after the successor's withdrawal.
-pub(super) fn is_orphaned_copy(state: &LogState, rule: &Rule) -> bool {
-    let is_automatic = |global: &EncodedRule| global.decode_origin() == Origin::Automatic;
-    (rule.author.reason.as_deref()).is_some_and(|reason| reason.starts_with(COPY_REASON_PREFIX))
-        && !state.rules().iter_covering(&rule.matcher).any(is_automatic)
+pub(super) fn format_copy_reason(merged_id: RuleId, successor: RuleId) -> String {
+    format!("{COPY_REASON_PREFIX}{merged_id}{COPY_REASON_SEPARATOR}{successor}")
+}
+
+/// Returns the IDs of the merged rule and its successor, if `rule` is a copy.
+fn parse_copy_reason(rule: &Rule) -> Option<(RuleId, RuleId)> {
+    let ids = (rule.author.reason.as_deref()?).strip_prefix(COPY_REASON_PREFIX)?;
+    let (merged_id, successor) = ids.split_once(COPY_REASON_SEPARATOR)?;
+    merged_id.parse().ok().zip(successor.parse().ok())
+}
+
+/// Returns whether `rule` is a copy whose successor is no automatic rule of `state`. Another rule that
+/// covers the copy does not count, since it may have been proposed after the successor's withdrawal.
+pub(super) fn lacks_successor(state: &LogState, rule: &Rule) -> bool {
+    parse_copy_reason(rule).is_some_and(|(_, successor)| {
+        (state.rules().get(successor)).is_none_or(|it| it.decode_origin() != Origin::Automatic)
+    })
+}
+
+/// Returns whether `entry` is a copy that has neither a successor nor a reported flood.
+pub(super) fn is_orphaned_copy(now: MonotonicTime, state: &LogState, entry: &LocalRule) -> bool {
+    entry.is_idle(now) && lacks_successor(state, &entry.rule)
 }
 
 impl Enforcement {
@@ -121,6 +138,28 @@ impl Enforcement {
         if let Some(hold) = detector.handle_rule_merged(id, successor) {
             self.apply_hold(context.state, hold);
         }
+        self.transfer_copies(rule, successor);
+    }
+
+    /// Replaces the copies whose successor was `rule` with ones that name `successor`.
+    fn transfer_copies(&mut self, rule: &EncodedRule, successor: RuleId) {
+        let build_replacement = |entry: &LocalRule| {
+            let (merged_id, _) = parse_copy_reason(&entry.rule)
+                .filter(|(_, previous)| *previous == rule.decode_id())?;
+            let mut copy = entry.rule.clone();
+            copy.author.reason = Some(format_copy_reason(merged_id, successor).into());
+            // Every server derives the same ID.
+            Some(LocalRule {
+                is_proposed: entry.is_proposed,
+                position: entry.position,
+                ..LocalRule::new(copy, entry.round.wrapping_add(1), entry.ttl, entry.deadline)
+            })
+        };
+        let matcher = rule.decode_match().1;
+        let overlapping = self.local_rules.iter_overlapping(&matcher);
+        for entry in Vec::from_iter(overlapping.filter_map(build_replacement)) {
+            self.local_rules.insert_rule(entry);
+        }
     }
 
     /// Adds a local copy of each rule that was merged into a held one.
@@ -130,9 +169,11 @@ impl Enforcement {
         }
         let rules: Vec<_> = (self.merged_rules.by_successor.iter())
             .filter(|(successor, _)| self.modes.held_rules().contains(successor))
-            .flat_map(|(_, rules)| rules.iter().map(EncodedRule::decode_enforced))
+            .flat_map(|(successor, rules)| {
+                rules.iter().map(|it| (it.decode_enforced(), *successor))
+            })
             .collect();
-        for rule in rules {
+        for (rule, successor) in rules {
             let covering_id = self.local_rules.find_covering(&rule.matcher, rule.action);
             if covering_id.is_none() && self.local_rules.len() < MAX_MERGED_RULES {
                 let copy = NewRule {
@@ -140,7 +181,11 @@ impl Enforcement {
                     action: rule.action,
                     evidence: rule.evidence.as_deref().cloned().unwrap_or_default(),
                 };
-                self.create_local_rule(context, site, copy, MatchSource::MergedRule(rule.id));
+                let source = MatchSource::MergedRule {
+                    id: rule.id,
+                    successor,
+                };
+                self.create_local_rule(context, site, copy, source);
             }
         }
     }

@@ -14,7 +14,7 @@ use flooddrop_core::{
 use flooddrop_detect::Attack;
 use flooddrop_log::{EncodedRule, LogState, Refusal, RuleTable};
 
-use self::merged_rules::MergedRules;
+use self::merged_rules::{MergedRules, is_orphaned_copy, lacks_successor};
 use self::modes::RuleModes;
 use self::releases::Releases;
 pub(crate) use self::rule_set::{CombinedRules, DetectorRules};
@@ -200,6 +200,10 @@ impl Enforcement {
     fn replace_rules(&mut self, context: &mut EnforcementContext, registered: &RuleTable) {
         let (state, is_full) = (context.state, self.level == EnforcementLevel::Full);
         self.apply_policy(context);
+        // A peer that is further in the log may know the successor, so this end must not bind it.
+        self.local_rules.end_rules(EndCause::Expired, |entry| {
+            is_orphaned_copy(context.clock.now, state, entry)
+        });
         if is_full {
             for rule in state.rules().iter_changed_since(registered) {
                 self.register_rule(context, rule.clone());
@@ -311,6 +315,7 @@ impl Enforcement {
         self.local_rules.expire_rules(now, |rule| {
             let mut covering = state.rules().iter_covering(&rule.matcher);
             covering.any(|global| self.modes.held_rules().contains(&global.decode_id()))
+                && !lacks_successor(state, rule)
         });
     }
 

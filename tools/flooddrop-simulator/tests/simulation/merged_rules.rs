@@ -7,7 +7,7 @@ use flooddrop_log::{Operation, Proposal};
 use flooddrop_simulator::traffic::{
     Flood, THRESHOLD_PPS, Vector, build_trusted_source, build_victim,
 };
-use flooddrop_simulator::{Fault, FleetConfig, HostIndex, Simulation};
+use flooddrop_simulator::{Cut, Fault, FleetConfig, HostIndex, Simulation};
 
 use crate::fixture::{SECOND, Script};
 
@@ -151,6 +151,47 @@ fn withdrawal_of_the_held_rule_ends_the_copy_of_the_merged_one() {
     propose_rule(&mut fleet, None);
     fleet.run_for(SECOND);
     assert_passed_for(&mut fleet, HOSTS, flood, 3);
+}
+
+#[test]
+fn copy_ends_if_a_snapshot_replaces_the_withdrawn_successor_with_a_new_rule() {
+    // In these seeds the replicas have a short history.
+    for (seed, cut_hosts) in [(230, HOSTS), (125, 8..9)] {
+        let (mut fleet, _, flood) = start_fleet_with_service(seed);
+        propose_rule(&mut fleet, None);
+        assert_dropped_for(&mut fleet, flood, 2);
+        let (id, cut) = (get_global_id(&fleet), Cut::around(cut_hosts));
+        fleet.inject_fault(Fault::Partition(cut));
+        for operation in [Operation::Withdraw(id), Operation::ClearSuppression(None)] {
+            fleet.execute_operation(0, operation).unwrap();
+        }
+        propose_rule(&mut fleet, None);
+        for _ in 0..8 {
+            fleet.save_idle_rule();
+        }
+        fleet.inject_fault(Fault::Heal(cut));
+        let has_caught_up =
+            |fleet: &Simulation| HOSTS.clone().all(|host| !fleet.enforces_rule(host, id));
+        fleet.run_until(5 * SECOND, has_caught_up).unwrap();
+        assert_passed_for(&mut fleet, HOSTS, flood, 5);
+    }
+}
+
+#[test]
+fn copy_remains_if_its_successor_is_merged_too() {
+    let (mut fleet, service, flood) = start_fleet_with_service(0);
+    propose_rule(&mut fleet, None);
+    assert_dropped_for(&mut fleet, flood, 2);
+    let id = get_global_id(&fleet);
+    let matcher = format!("dst_addr={} protocol=udp", build_victim(0));
+    let proposal = Proposal::new(matcher.parse().unwrap());
+    fleet.submit_operation(0, Operation::Propose(proposal));
+    assert_dropped_for(&mut fleet, flood, 5);
+    assert_ne!(get_global_id(&fleet), id);
+    fleet.inject_fault(Fault::Kill(HOSTS.start));
+    fleet.inject_fault(Fault::Restart(HOSTS.start));
+    fleet.wait_until_dropped(HOSTS, flood, 3 * SECOND);
+    assert_passed_for(&mut fleet, HOSTS, service, 1);
 }
 
 #[test]
