@@ -31,7 +31,7 @@ Three samples in the newest segment, with none before, now count as an onset for
 Like the narrowed parts of a held rule, the copy is not proposed, and lasts until at most 3 s after the hold. Three conditions keep it from reviving or spreading a wrong rule:
 
 - A suppression or a snapshot makes the server forget the merged rule. A snapshot cannot show whether that was merged or withdrawn.
-- A peer fetches a copy only while an automatic rule of its own log covers it. A server that lags can make one after the withdrawal.
+- A peer fetches a copy only while its own log has the successor. A server that lags can make one after the withdrawal. Any covering rule [was not enough](bugs/merged-copy-survives-withdrawal.md).
 - The site must have accepted the merged rule: it is not held or questioned, and arrived 250 to 500 ms earlier or more. Without that, a server with no sample of a small service copied a rule that its peers held, and repair spread it.
 
 | option | why not |

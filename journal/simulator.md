@@ -160,7 +160,7 @@ The log's tests had their own model of consensus and of connections. They now ru
 Their link conditions (a slow link, a small MTU, an unbounded egress queue, corrupt frames) moved into `LinkModel`. No assertion or time limit changed. The code grew by about 240 lines: the controls are longer than the connection handling that they replace.
 
 Nine of 218 tests failed on the simulator's own timing, with its jitter, fsync times and a replica that runs after every frame. So a log-only fleet keeps the old timing: exact latencies, events in the order of their connections, and replicas that run once a step.
-Four of those failures showed behavior of the product that the old order had hidden. None was fixed.
+Four of those failures showed behavior of the product that the old order had hidden. Only [the divergence](bugs/empty-site-takes-diverged-hub.md) was fixed.
 
 | test | with other timing |
 | --- | --- |

@@ -10,7 +10,7 @@ use flooddrop_detect::{
 };
 use flooddrop_log::{EncodedRule, LogState, RefusalKind};
 
-use super::merged_rules::{format_copy_reason, is_orphaned_copy};
+use super::merged_rules::{format_copy_reason, is_outdated_copy};
 use super::{Enforcement, EnforcementContext, is_permitted};
 use crate::local_rules::{EndCause, LocalRule, MAX_LOCAL_RULES};
 use crate::site_view::SiteView;
@@ -346,7 +346,7 @@ impl Enforcement {
         // A server without a current policy checks its rules when it starts to enforce them.
         if self.is_active()
             && (!is_permitted(state, &self.suppressions, &entry.rule.matcher)
-                || is_orphaned_copy(now, state, &entry))
+                || is_outdated_copy(now, state, &entry))
         {
             return false;
         }

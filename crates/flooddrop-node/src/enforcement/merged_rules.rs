@@ -116,6 +116,15 @@ pub(super) fn is_orphaned_copy(now: MonotonicTime, state: &LogState, entry: &Loc
     entry.is_idle(now) && lacks_successor(state, &entry.rule)
 }
 
+/// Returns whether a peer's `entry` is a copy that it may have made or kept by lagging behind a
+/// withdrawal. One with a reported flood is valid again once an automatic rule covers it.
+pub(super) fn is_outdated_copy(now: MonotonicTime, state: &LogState, entry: &LocalRule) -> bool {
+    let is_automatic = |global: &EncodedRule| global.decode_origin() == Origin::Automatic;
+    lacks_successor(state, &entry.rule)
+        && (entry.is_idle(now)
+            || !(state.rules().iter_covering(&entry.rule.matcher)).any(is_automatic))
+}
+
 impl Enforcement {
     /// Records that the log has merged `rule` into `successor`. Call it before `rule` is unregistered.
     pub(super) fn record_merge(
@@ -157,7 +166,10 @@ impl Enforcement {
         };
         let matcher = rule.decode_match().1;
         let overlapping = self.local_rules.iter_overlapping(&matcher);
-        for entry in Vec::from_iter(overlapping.filter_map(build_replacement)) {
+        for entry in overlapping
+            .filter_map(build_replacement)
+            .collect::<Vec<_>>()
+        {
             self.local_rules.insert_rule(entry);
         }
     }

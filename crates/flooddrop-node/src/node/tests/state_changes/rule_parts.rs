@@ -165,7 +165,7 @@ fn copy_of_a_merged_rule_is_not_fetched_after_the_withdrawal_of_its_successor() 
             .parse()
             .unwrap();
         let mut rule = Rule::new(RuleId::Local(0), Origin::Automatic, Action::Drop, matcher);
-        rule.author.reason = Some("copy of merged rule g0".into());
+        rule.author.reason = Some("copy of merged rule g0, replaced by g1".into());
         let (now, ttl) = (nodes[1].clock.now, Duration::from_secs(10));
         (nodes[1].enforcement.local_rules).insert_rule(LocalRule::new(rule, 1, ttl, now + ttl));
         repair_node(&mut nodes, 0, 1, || true);
