@@ -16,9 +16,8 @@ Two leads of an independent test, explained by reading the code:
 | 1% to 6% of one second passes when an automatic rule that was set to observe and back expires | It is the operator's rule by then, so it ends at its TTL, and the first update ended its local copy. The flood is detected again well within 3 s |
 | After a suppression has run out during an outage of the log, a site without the flood gets no global rule for it | The log refuses the proposal until its own time has passed `suppress_s`; it cannot trust an agent's clock. Each site that receives the flood makes its own rule |
 
-Two failures of the promise check were never reproduced, and so have no test of their own:
+One failure of the promise check was never reproduced, and so has no test of its own:
 
-- A second rule dropped a victim's normal traffic after three restarts in a fleet that was seconds old. `restart-resets-site-rate.md` fixes a cause that fits, but that is inferred.
 - A flood passed for 6.5 s beside a neighbor's suppression. `withdrawal_blocks_other_flood.md` covers the last known way in which a suppression refused another flood's rule, except by sources or flags.
 
 Of the eight simulator seeds that failed at 975fb72 (`../simulator.md`), only 10057534 still failed, and was traced: it is `split-rule-published-without-flood.md`.

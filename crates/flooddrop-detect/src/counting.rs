@@ -220,7 +220,7 @@ impl Counter<'_> {
             dropped,
             dropped_at_victim,
             max_age_ms: convert_to_millis(self.now - oldest_time),
-            span_ms: self.history.get_span_ms(self.now),
+            span_ms: self.history.get_own_span_ms(self.now),
             shared_normal_pps: self.shared_history.measure_rate(is_selected).packets,
             past: self.vector_history.get_past(self.now, candidate),
             ..CandidateTally::default()

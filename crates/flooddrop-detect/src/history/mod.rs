@@ -153,6 +153,8 @@ pub(crate) struct History {
     pending: Vec<HistoryEntry>,
     indexed_at: MonotonicTime,
     start_time_ms: Option<i64>,
+    /// The samples of this process, up to one more than [`MIN_SAMPLE_COUNT`], and the time of the last.
+    own_start: (usize, MonotonicTime),
     /// The age of each entry at `indexed_at`. Scanning these reads a sixteenth of the memory.
     ages_ms: OnceCell<Vec<i32>>,
     /// The sums of the latest interval, by destination.
@@ -181,6 +183,9 @@ impl History {
         }
         if self.entries.len() + self.pending.len() > MIN_SAMPLE_COUNT {
             self.start_time_ms.get_or_insert(time_ms);
+        }
+        if self.own_start.0 <= MIN_SAMPLE_COUNT {
+            self.own_start = (self.own_start.0 + 1, now);
         }
     }
 
@@ -339,6 +344,13 @@ impl History {
                 .saturating_add_signed(-start)
                 .min(MAX_SPAN_MS)
         })
+    }
+
+    /// Returns the part of the span that was not imported. No recent sample is older than this process.
+    pub(crate) fn get_own_span_ms(&self, now: MonotonicTime) -> u64 {
+        let (sample_count, start) = self.own_start;
+        let own_ms = now.as_millis().saturating_sub(start.as_millis());
+        self.get_span_ms(now).min(own_ms) * u64::from(sample_count > MIN_SAMPLE_COUNT)
     }
 
     /// Returns whether the history is too short to show what is new.

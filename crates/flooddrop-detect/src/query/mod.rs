@@ -138,7 +138,8 @@ pub(crate) struct CandidateTally {
     pub(crate) dropped: WindowRates,
     /// The part of `dropped` that goes to the candidate's destinations.
     pub(crate) dropped_at_victim: WindowRates,
-    /// The age of the oldest sample in `matched`, and the longest history among the servers that counted.
+    /// The age of the oldest sample in `matched`, and the longest time for which one of the counting
+    /// processes has had samples.
     pub(crate) max_age_ms: u64,
     pub(crate) span_ms: u64,
     /// Baseline samples that match.

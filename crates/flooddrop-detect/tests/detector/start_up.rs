@@ -81,3 +81,27 @@ fn two_victims_of_one_vector_are_not_each_others_baseline() {
     );
     run_site(&[], 0, &flood).assert_dropped(&flood);
 }
+
+#[test]
+fn steady_traffic_has_no_onset_at_a_restart_during_start_up() {
+    const STEADY_ACKS: &str = r#"
+        dst_addr = "198.18.0.1"
+        protocol = "tcp"
+        dst_port = 443
+        tcp_flags = "A"
+        tcp_window = 0
+        payload_prefix = 0
+        length = "52-1500"
+        ttl = "44-60""#;
+    let [mut original, mut restarted] = [(); 2].map(|()| TestSite::new(3));
+    original.add_flow(2e6, STEADY_ACKS);
+    original.run_for(2500);
+    original.assert_passed(STEADY_ACKS);
+    for (old, new) in original.detectors.iter().zip(&mut restarted.detectors) {
+        let bytes = old.export_baseline(original.now);
+        new.import_baseline(restarted.now, &bytes).unwrap();
+    }
+    restarted.add_flow(2e6, STEADY_ACKS);
+    restarted.run_for(4000);
+    restarted.assert_passed(STEADY_ACKS);
+}
