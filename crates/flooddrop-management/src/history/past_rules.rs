@@ -24,6 +24,8 @@ const MAX_CANDIDATE_COUNT: usize = 1000;
 
 /// A restarted server replays the changes that it has missed within this time.
 const REPLAY_MS: u64 = 60_000;
+/// The log follows its leader's wall clock only once that leads log time by this much.
+const MAX_CREATION_TIME_ERROR_MS: u64 = 3000;
 /// More than the snapshots that precede such a replay.
 const MAX_NEXT_REVISION_COUNT: usize = 16;
 
@@ -172,6 +174,15 @@ impl Scan {
         *lost_times.start() <= unix_ms && !self.snapshots.values().any(is_between)
     }
 
+    /// Returns whether a rule that has no entry of its creation was not yet in force at `unix_ms`.
+    /// One that is that new can only have come with a snapshot.
+    fn arrives_later(&self, created_ms: u64, unix_ms: u64) -> bool {
+        let arrival_times = created_ms.saturating_sub(MAX_CREATION_TIME_ERROR_MS)..=unix_ms;
+        created_ms > unix_ms
+            || created_ms + MAX_CREATION_TIME_ERROR_MS > unix_ms
+                && !self.snapshots.values().any(|it| arrival_times.contains(it))
+    }
+
     /// Returns the version of the rule `id` at `unix_ms` if it was live, and whether that is certain.
     fn find_version(
         &self,
@@ -216,7 +227,7 @@ impl Scan {
                     }
                     (None, Some(live)) => (&live.rule, live.is_observed),
                 };
-                if rule.decode().created_at_unix_ms > unix_ms {
+                if self.arrives_later(rule.decode().created_at_unix_ms, unix_ms) {
                     return (None, true);
                 }
                 let earlier_mode = || Some(!modes.find(|(_, it)| it.0 > unix_ms)?.1.1);
@@ -324,5 +335,27 @@ impl HistoryService {
         };
         drop(timeout(SEARCH_TIMEOUT, compare_answers).await);
         answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::build_rule;
+
+    #[test]
+    fn rule_of_a_later_snapshot_is_not_in_force_from_its_creation_time() {
+        let (id, mut scan) = (RuleId::Global(1), Scan::default());
+        let mut rule = build_rule(id, "dst_addr=192.0.2.1");
+        rule.created_at_unix_ms = 10_000;
+        scan.rules.entry(id).or_default().live_rule = Some(EnforcedRule {
+            rule: (&rule).into(),
+            is_observed: false,
+        });
+        scan.snapshots = [(1, 0), (2, 12_000)].into();
+        for (unix_ms, expected) in [(9900, false), (10_100, false), (12_100, true)] {
+            let (version, _) = scan.find_version(id, unix_ms, SiteId(0));
+            assert_eq!(version.is_some(), expected, "at {unix_ms}");
+        }
     }
 }
