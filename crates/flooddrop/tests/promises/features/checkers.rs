@@ -381,7 +381,10 @@ pub(super) fn check_incidents(record: &Record, report: &mut Report) {
                 continue;
             }
             let site_name = format!("site{}", flood.agents.start / SERVERS_PER_SITE);
+            let missing_servers =
+                (answer.missing_servers.iter()).filter(|it| it.name.starts_with(&site_name));
             let is_marked = answer.unreachable_sites.contains(&site_name)
+                || missing_servers.count() == SERVERS_PER_SITE
                 || answer
                     .complete_since_unix_ms
                     .is_none_or(|it| it > time.start);

@@ -117,6 +117,7 @@ fn build_record() -> FeatureRecord {
             until_unix_ms: 40_000,
             complete_since_unix_ms: Some(0),
             unreachable_sites: Vec::new(),
+            missing_servers: Vec::new(),
             incidents: vec![Incident {
                 victim: "198.18.0.0/24".into(),
                 started_at_unix_ms: 10_100,

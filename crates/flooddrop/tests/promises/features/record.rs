@@ -163,12 +163,18 @@ pub(crate) struct Incident {
     pub(crate) ended_at_unix_ms: Option<u64>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MissingServer {
+    pub(crate) name: String,
+}
+
 /// The part of a report of all incidents that the checker reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct IncidentReport {
     pub(crate) until_unix_ms: u64,
     pub(crate) complete_since_unix_ms: Option<u64>,
     pub(crate) unreachable_sites: Vec<String>,
+    pub(crate) missing_servers: Vec<MissingServer>,
     pub(crate) incidents: Vec<Incident>,
 }
 
