@@ -5,3 +5,6 @@
 - **Fix.** With 24 headers that have the remembered distribution, 8 points suffice. The site still counts the result.
 - **Result.** 3.2 to 3.7% passes in three seeds of virtual time, and a hop takes 6 to 19 ms.
 - **Test.** `weakly_scored_flood_is_recalled_at_its_next_victims`.
+
+**Reverted.** A new service has 8 points too. Without connection state, a resolver that started at a second address within 3 s of a DNS reflection got a drop rule in 12 of 12 runs, and a game in 3 of 12. 0.3.0 and the revert give
+neither a rule. Only `unrepeated_sources` separates them from the flood, so the hundreds of headers are needed. The 60% is a known issue again. Test: `resolver_that_starts_beside_a_reflection_gets_no_rule`.

@@ -146,7 +146,8 @@ fn scattered_victims_with_one_sample_a_second_are_dropped_in_time() {
 }
 
 #[test]
-fn weakly_scored_flood_is_recalled_at_its_next_victims() {
+#[should_panic(expected = "leaked_fraction is")]
+fn known_bug_weakly_scored_flood_is_recalled_at_its_next_victims() {
     let output = run_evaluation("files tests/many-victims/weakly-scored-hops.toml --json");
     let run: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     let leaked_fraction = run["report"]["leaked_fraction"].as_f64().unwrap();
@@ -201,11 +202,38 @@ fn known_bug_gre_at_thousands_of_scattered_addresses_is_dropped_in_250_ms() {
 }
 
 #[test]
-fn sparse_victims_that_are_unevenly_spread_are_dropped_in_time() {
+#[should_panic(expected = "Deadline")]
+fn known_bug_sparse_victims_that_are_unevenly_spread_are_dropped_in_time() {
     assert_case_passes("floods --spread --seed 95");
 }
 
 #[test]
 fn rare_flags_of_a_sparse_flood_at_a_closed_port_are_dropped() {
     assert_case_passes("floods --spread --seed 132");
+}
+
+#[test]
+fn resolver_that_starts_beside_a_reflection_gets_no_rule() {
+    assert_case_passes(
+        "files tests/many-victims/resolver-beside-reflection.toml --without-connection",
+    );
+}
+
+#[test]
+fn fin_flood_with_listed_windows_is_dropped_without_connection_state() {
+    assert_case_passes(
+        "files tests/scenarios/fins-with-listed-windows.toml --seed 3 --without-connection",
+    );
+}
+
+#[test]
+#[should_panic(expected = "Deadline")]
+fn known_bug_last_of_fifty_victims_below_every_threshold_is_dropped_in_time() {
+    assert_case_passes("files tests/known-bugs/fifty-victims-below-every-threshold.toml");
+}
+
+#[test]
+#[should_panic(expected = "Deadline")]
+fn known_bug_syns_among_tcp_vectors_beside_a_crowd_are_dropped() {
+    assert_case_passes("files tests/known-bugs/syns-among-tcp-vectors.toml --seed 2");
 }

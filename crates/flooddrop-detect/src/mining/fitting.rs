@@ -332,7 +332,8 @@ pub(super) fn cover_sources(flood: &Headers) -> Option<PrefixSet> {
 }
 
 /// Removes from `sources` the networks that sent `legitimate` samples, if most of `flood` comes from
-/// named hosts. Such a network is probably further hosts, which are named once they repeat.
+/// named hosts. Such a network is probably further hosts, which are named once they repeat. One with a
+/// large part of `flood` is not, and would pass until the flood ends.
 fn remove_client_networks(sources: PrefixSet, flood: &Headers, legitimate: &Headers) -> PrefixSet {
     let find_source = |header: &PacketHeader| {
         Some(sources[sources.find_address(header.family(), header.src_addr)?])
@@ -343,8 +344,12 @@ fn remove_client_networks(sources: PrefixSet, flood: &Headers, legitimate: &Head
         return sources;
     }
     let used: BTreeSet<_> = legitimate.iter().filter_map(|it| find_source(it)).collect();
+    let is_large = |source: &Prefix| {
+        get_percent(flood, |header| find_source(header) == Some(*source))
+            >= PARAMETERS.vectors.min_part_percent as u64
+    };
     (sources.iter().copied())
-        .filter(|source| is_host(source) || !used.contains(source))
+        .filter(|source| is_host(source) || !used.contains(source) || is_large(source))
         .collect()
 }
 
@@ -458,7 +463,7 @@ mod tests {
         };
         let named = ["81.0.0.0/8", "82.0.0.0/8", "141.0.0.1"].map(|text| text.parse().unwrap());
         let clients = draw_from((5, "81.0.0.0/8"));
-        for (host_count, expected) in [(100, &named[1..]), (10, &named[..])] {
+        for (host_count, expected) in [(100, &named[1..]), (50, &named), (10, &named)] {
             let parts = [
                 (20, "81.0.0.0/8"),
                 (20, "82.0.0.0/8"),

@@ -9,6 +9,7 @@ use itertools::Itertools;
 
 use super::shape::{add_constants, get_known_flags};
 use crate::parameters::PARAMETERS;
+use crate::protocols::is_connectionless;
 use crate::statistics::{Headers, ShapeFilter, count_headers, get_percent};
 
 const CLOSING_FLAGS: [u8; 3] = [FIN | ACK, RST, RST | ACK];
@@ -40,7 +41,8 @@ fn fit_group(shape: &Match, group: &Headers, flood: &Headers, legitimate: &Heade
         (!legitimate.iter().any(|header| filter.may_match(header))).then_some(part)
     };
     let whole = fit_part(group);
-    let is_closing = CLOSING_FLAGS.contains(&group[0].tcp_flags);
+    // Without connection state, `legitimate` has the clients' closing segments.
+    let is_closing = CLOSING_FLAGS.contains(&group[0].tcp_flags) && is_connectionless(group[0]);
     let is_narrow = |part: &Match| !is_closing || get_constant(part, Field::TcpWindow).is_some();
     if whole.as_ref().is_some_and(is_narrow) {
         return Vec::from_iter(whole);
@@ -104,7 +106,12 @@ mod tests {
 
     #[test]
     fn crowd_in_the_sample_gets_no_match_and_hides_no_constant() {
-        let draw_tcp = |(count, fields)| draw_headers(count, &format!("protocol = 'tcp';{fields}"));
+        let draw_tcp = |(count, fields)| {
+            draw_headers(
+                count,
+                &format!("protocol = 'tcp'; connection = 'new';{fields}"),
+            )
+        };
         let client_syn = "tcp_flags = 'S'; length = 60; tcp_window = 64240";
         let flood = [
             (20, "tcp_flags = 'S'; length = 44; tcp_window = 8192"),

@@ -149,12 +149,7 @@ impl Miner<'_> {
                 .is_some_and(|vector| {
                     let mut score = Score::measure_vector(vector, shared, self.baseline);
                     score.waive_sample_size(true);
-                    // Some signals need hundreds of headers, which the first victim has supplied.
-                    if vector.headers.len() >= PARAMETERS.min_sample_count {
-                        score.sum_centipoints() >= 100 * PARAMETERS.mining.recalled_points
-                    } else {
-                        score.is_flood()
-                    }
+                    score.is_flood()
                 })
     }
 

@@ -3,10 +3,6 @@
 define_parameters! {
     /// See [`Parameters`](super::Parameters) for the units.
     MiningParameters {
-        // Remembered vectors.
-        /// The points that a whole vector needs at a further victim of a remembered flood.
-        recalled_points: i32 = 8,
-
         // Shapes.
         /// The headers with one combination of TCP flags that suffice to show its constants.
         min_flag_group_count: usize = 5,

@@ -30,8 +30,6 @@ define_parameters! {
         destination_divisor: usize = 12,
         /// The most destination prefixes that may each get a vector.
         max_split_destination_count: usize = 8,
-        /// A destination prefix with this many bits of /24 or /48 blocks is no single victim.
-        scattered_block_bits: u8 = 12,
         /// The share of a vector from which a destination, or a kind of flood, is separated.
         min_part_percent: usize = 20,
         /// The share from which defective packets are separated from SYNs that may be the clients'.

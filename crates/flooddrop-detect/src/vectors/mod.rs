@@ -23,7 +23,7 @@ use crate::client_syns::is_syn;
 use crate::contrast::label_new_headers;
 use crate::dimension::{Dimension, SHAPE_DIMENSIONS};
 use crate::parameters::PARAMETERS;
-use crate::prefix_set::{PrefixSet, cover_addresses, get_block, get_host_prefix};
+use crate::prefix_set::{PrefixSet, cover_addresses};
 use crate::protocols::{
     FIRST_UNPRIVILEGED_PORT, HIGHEST_TTL_BAND, PacketKind, find_defect, get_ttl_band, is_dns_query,
     is_reflected, is_unrequested_reply,
@@ -161,10 +161,6 @@ impl Vector<'_> {
                 0
             },
         );
-        // Scattered victims are unevenly spread by chance, and their last part would have too few headers.
-        let block_length = get_block(get_host_prefix(self.headers[0])).length();
-        let max_scattered_length = block_length - PARAMETERS.vectors.scattered_block_bits;
-        let few = few.filter(|prefix| prefix.length() > max_scattered_length);
         few.fold(vec![self], |parts, prefix| {
             let is_inside =
                 |header: &PacketHeader| prefix.contains(header.family(), header.dst_addr);

@@ -96,9 +96,9 @@ impl CountedCandidate<'_> {
         )
     }
 
-    /// Returns whether the vector consists of closing segments that far outnumber the handshakes of a
-    /// growing service. A client sends one for each connection, but a reset without a window for each
-    /// late segment.
+    /// Returns whether the vector consists of generated closing segments that far outnumber the handshakes
+    /// of a growing service. Their number alone is no evidence, because older connections close too. A
+    /// client sends one for each connection, but a reset without a window for each late segment.
     fn closes_more_than_crowd_opens(&self) -> bool {
         let (counts, ratios) = (self.counts, &PARAMETERS.verdict);
         let window = self.find_onset_window().unwrap_or(SECOND_WINDOW);
@@ -107,7 +107,8 @@ impl CountedCandidate<'_> {
             PacketKind::Reset => header.tcp_flags & ACK != 0 && header.tcp_window != 0,
             kind => kind == PacketKind::Fin,
         };
-        self.candidate.example_headers.iter().all(is_closing)
+        self.candidate.score.has_any(&[Signal::GeneratedFields])
+            && self.candidate.example_headers.iter().all(is_closing)
             && counts.service.0[window].packets / ratios.rise_ratio > normal_pps
             && self.get_excess(window).packets / ratios.closings_per_handshake
                 > counts.handshakes.0[window].packets
