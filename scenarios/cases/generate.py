@@ -33,6 +33,7 @@ FULL_RATE_DURATION_S = 6
 DEFAULT_ONSETS = [Onset.STEP] * 6 + [Onset.RAMP] * 5 + [Onset.SLOW_RAMP]
 
 Table = dict[str, Value]
+Backgrounds = Mapping[str, tuple[Traffic, float, tuple[float, float]]]
 
 
 def format_value(value: Value) -> str:
@@ -60,8 +61,11 @@ def convert_length_to_ipv6(length: Value) -> Value:
 class CaseBuilder:
     """Draws one variant of a family. The draws depend only on the constructor's arguments."""
 
-    def __init__(self, family: Family, variant_index: int, seed: int) -> None:
+    def __init__(
+        self, family: Family, variant_index: int, seed: int, backgrounds: Backgrounds
+    ) -> None:
         self.family = family
+        self.backgrounds = backgrounds
         self.variant_index = variant_index
         self.rng = random.Random(f"{seed}/{family.name}/{variant_index}")
         ipv6_index = random.Random(f"{seed}/{family.name}").randrange(VARIANT_COUNT)
@@ -162,6 +166,12 @@ class CaseBuilder:
         self.duration_s = max(self.duration_s, math.ceil(start_s + extra_s + FULL_RATE_DURATION_S))
         return timing
 
+    def build_reaction(self, traffic: Traffic, fields: Table, ip_version: int) -> Table:
+        reaction = self.resolve_table(traffic.reaction, ip_version)
+        if reaction["kind"] == "stall" and fields["connection"] == "new":
+            return {"kind": "arrivals", "rtt_ms": reaction["rtt_ms"]}
+        return reaction
+
     def add_flows(self, name: str, traffic: Traffic, pps: float, ip_version: int) -> None:
         is_flood = isinstance(traffic, Flood)
         weights = [packets.weight for packets in traffic.packets]
@@ -178,6 +188,8 @@ class CaseBuilder:
                 "pps": math.ceil(pps_per_weight * packets.weight),
                 **options,
             }
+            if traffic.reaction:
+                flow["reaction"] = self.build_reaction(traffic, fields, ip_version)
             if per_source:
                 flow["per_source"] = per_source
             self.flow_lines += ["", "[[flow]]", *format_entries(flow)]
@@ -186,7 +198,7 @@ class CaseBuilder:
     def add_background(self) -> None:
         site_pps = self.server_count * self.threshold_pps * self.rng.uniform(0.25, 1.0)
         site_pps = min(site_pps, self.server_count * 1_000_000)
-        for name, (traffic, probability, share) in BACKGROUNDS.items():
+        for name, (traffic, probability, share) in self.backgrounds.items():
             if self.rng.random() < probability:
                 pps = site_pps * self.draw_log_uniform(share)
                 if traffic.sources is PEERS:
@@ -195,7 +207,7 @@ class CaseBuilder:
                 self.add_flows(name, traffic, pps, self.ip_version)
         if self.rng.random() < 0.4:
             other_version = 6 if self.ip_version == 4 else 4
-            self.add_flows("dual-stack", BACKGROUNDS["web"][0], site_pps * 0.2, other_version)
+            self.add_flows("dual-stack", self.backgrounds["web"][0], site_pps * 0.2, other_version)
 
     def build_scenario(self) -> str:
         family = self.family
@@ -238,13 +250,16 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     try:
-        families: list[Family] = importlib.import_module(arguments.module).FAMILIES
+        module = importlib.import_module(arguments.module)
+        families: list[Family] = module.FAMILIES
     except (ModuleNotFoundError, AttributeError) as error:
         parser.error(f"cannot load FAMILIES from module {arguments.module!r}: {error}")
+    backgrounds: Backgrounds = getattr(module, "BACKGROUNDS", BACKGROUNDS)
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     for family in families:
         for variant_index in range(VARIANT_COUNT):
-            scenario = CaseBuilder(family, variant_index, arguments.seed).build_scenario()
+            builder = CaseBuilder(family, variant_index, arguments.seed, backgrounds)
+            scenario = builder.build_scenario()
             tomllib.loads(scenario)  # Raises on invalid TOML.
             (arguments.output_directory / f"{family.name}-{variant_index}.toml").write_text(
                 scenario

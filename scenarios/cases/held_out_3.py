@@ -1,6 +1,5 @@
 """The third set of families that was withheld from tuning."""
 
-import random
 from dataclasses import replace
 
 from model import (
@@ -55,21 +54,14 @@ from profiles import (
     WEB_PREFIX,
     WEBRTC,
     WIREGUARD,
+    encode_prefix,
     make_counter,
+    make_id_prefixes,
     make_pool,
     make_range,
     make_tcp_session,
     make_udp_session,
 )
-
-
-def encode_prefix(text: str) -> int:
-    return int.from_bytes(text.encode()[:4])
-
-
-def make_id_prefixes(low_half: int) -> list[int]:
-    """Return payload prefixes that have a random 16-bit ID before `low_half`."""
-    return [id_ << 16 | low_half for id_ in random.Random(low_half).sample(range(1 << 16), 2048)]
 
 
 def make_quic_prefixes(first_bytes: range, next_bytes: int) -> list[int]:

@@ -100,6 +100,8 @@ class Traffic:
     """Flows that share their sources and destinations.
 
     `multiple` bounds the rate in multiples of `threshold_pps`. `options` are `[[flow]]` keys.
+    `reaction` is the flows' key of that name. Under `stall`, the flows whose `connection` is
+    "new" get `arrivals`, because other clients keep opening connections.
     """
 
     packets: Sequence[Packets]
@@ -108,6 +110,7 @@ class Traffic:
     _: KW_ONLY
     multiple: tuple[float, float] = (0.1, 0.5)
     options: Mapping[str, Value] = field(default_factory=dict)
+    reaction: Mapping[str, Value] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, kw_only=True)

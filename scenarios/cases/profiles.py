@@ -1,5 +1,7 @@
 """Senders, destinations and protocols that families share, and the background traffic."""
 
+import random
+
 from model import ByIpVersion, Destination, Onset, Packets, Sources, Traffic, Value, Variants
 
 
@@ -13,6 +15,15 @@ def make_pool(over: Value, count: Value) -> Value:
 
 def make_counter(over: Value, step_per_s: Value) -> Value:
     return {"over": over, "step_per_s": step_per_s}
+
+
+def encode_prefix(text: str) -> int:
+    return int.from_bytes(text.encode()[:4])
+
+
+def make_id_prefixes(low_half: int) -> list[int]:
+    """Return payload prefixes that have a random 16-bit ID before `low_half`."""
+    return [id_ << 16 | low_half for id_ in random.Random(low_half).sample(range(1 << 16), 2048)]
 
 
 EVERY_ONSET = Variants(Onset.STEP, Onset.RAMP, Onset.START_UP, Onset.SLOW_RAMP)
