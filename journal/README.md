@@ -15,8 +15,8 @@ An entry describes the code at the time of writing. The [manual](../README.md#ma
 | The rule log | [rule-lifecycle](rule-lifecycle.md), [rule-agreement-in-the-log](rule-agreement-in-the-log.md), [withdrawal-scope](withdrawal-scope.md), [feature-level](feature-level.md), [leaderless-reads](leaderless-reads.md), [stream-signature](stream-signature.md), [replica-consensus](replica-consensus.md), [replica-storage](replica-storage.md), [replica-recovery](replica-recovery.md), [half-broken-replicas](half-broken-replicas.md) |
 | The rule path at scale | [fan-out](fan-out.md), [rule-path-topology](rule-path-topology.md), [rule-path-at-scale](rule-path-at-scale.md), [overload](overload.md), [egress-budget](egress-budget.md), [rule-path-overload](rule-path-overload.md), [rule-path-feedback](rule-path-feedback.md), [rule-path-targets](rule-path-targets.md), [paused-relays](paused-relays.md), [paced-imports](paced-imports.md), [stepwise-lists](stepwise-lists.md) |
 | Data planes | [filter-index](filter-index.md), [filter-tables](filter-tables.md), [filter-updates](filter-updates.md), [filter-speed](filter-speed.md), [deferred-conditions](deferred-conditions.md), [kernel-filter](kernel-filter.md), [kernel-restart](kernel-restart.md), [kernel-connections](kernel-connections.md), [kernel-fast-path](kernel-fast-path.md), [admission-control](admission-control.md), [libxdp](libxdp.md), [sflow-exporters](sflow-exporters.md), [ipfix](ipfix.md) |
-| An agent's cost | [agent-threads](agent-threads.md), [idle-cost](idle-cost.md), [agent-snapshots](agent-snapshots.md), [rule-table](rule-table.md), [rule-store](rule-store.md), [history-blocks](history-blocks.md), [history-archivers](history-archivers.md) |
+| An agent's cost | [agent-threads](agent-threads.md), [idle-cost](idle-cost.md), [starved-agents](starved-agents.md), [agent-snapshots](agent-snapshots.md), [rule-table](rule-table.md), [rule-store](rule-store.md), [history-blocks](history-blocks.md), [history-archivers](history-archivers.md) |
 | Operation | [agent-api](agent-api.md), [management-split](management-split.md), [attack-records](attack-records.md), [attack-status](attack-status.md), [reports](reports.md), [top-and-capture](top-and-capture.md), [operator-mistakes](operator-mistakes.md), [deployment](deployment.md), [real-hosts](real-hosts.md) |
 | Security | [credentials](credentials.md), [enrollment](enrollment.md), [confined-tokens](confined-tokens.md), [signed-captures](signed-captures.md), [control-allowlist](control-allowlist.md) |
 | Testing | [simulator](simulator.md), [one-harness](one-harness.md), [scorer](scorer.md), [header-generator](header-generator.md), [link-emulation](link-emulation.md), [test-fleet](test-fleet.md), [many-machines](many-machines.md), [detector-evaluation](detector-evaluation.md), [independent-cases](independent-cases.md), [promise-check](promise-check.md), [tests-without-their-fixes](tests-without-their-fixes.md) |
-| Measurements and reviews | [time-to-drop](time-to-drop.md), [full-size](full-size.md), [first-release-figures](first-release-figures.md), [second-release-figures](second-release-figures.md), [benchmark-review](benchmark-review.md), [code-review](code-review.md), [change-review](change-review.md), [detector-review](detector-review.md), [user-trial](user-trial.md) |
+| Measurements and reviews | [time-to-drop](time-to-drop.md), [full-size](full-size.md), [fourth-held-out-set](fourth-held-out-set.md), [first-release-figures](first-release-figures.md), [second-release-figures](second-release-figures.md), [benchmark-review](benchmark-review.md), [code-review](code-review.md), [change-review](change-review.md), [detector-review](detector-review.md), [user-trial](user-trial.md) |

@@ -188,3 +188,48 @@ An upgrade does need 0.3.0's bandwidth until the agents are done: the leader's f
 
 The first cluster also ran `full-size.toml` at 300 x 6, which passed with no lapse. Single floods reached 99% in 647 to 699 ms, and in 1.3 s as the leader died. The attack took 0.37, 0.69 and 2.0 s (50%, 90%, last).
 Both clusters together took 55 core-hours.
+
+### 18,000 agents again
+
+**The answer is still no.** The run, of dcc90cd7, **failed P3 and P4**, and 2 writes failed without a fault. P1, P2 and P5 held, and no legitimate or allowlisted packet was dropped. It took 278 core-hours.
+The VMs had 55 to 78 agents each, and the replicas ran on the five VMs that had lost the least time.
+
+| flood | limit | phase | 50% | 90% | 99% | last | computing / network / disk / stolen / waiting, % | the slowest 1% |
+| --- | --: | --- | --: | --: | --: | --: | --- | --- |
+| syn-flood | 101 | attacked sites | 319 | 621 | 991 | **5,535** | 63 / 2 / 0 / 11 / 24 | 180 starved; 37% stolen |
+| udp-carpet | 101 | attacked sites | 317 | 572 | 918 | **5,898** | 62 / 2 / 0 / 11 / 24 | 166 starved, 14 waited; 32% stolen |
+| dns-reflection | 104 | attacked sites | 528 | 785 | 1,249 | **5,535** | 64 / 2 / 0 / 11 / 23 | 180 starved; 35% stolen |
+| dns-fragments | 104 | attacked sites | 385 | 626 | 1,173 | **5,940** | 63 / 2 / 0 / 11 / 24 | 180 starved; 40% stolen |
+| lone-5x | 120 | attacked sites | 79 | 83 | 85 | 85 | 38 / 2 / 0 / 0 / 60 | |
+| | | first other server | | | | 589 | 5 / 1 / 0 / 0 / 93 | |
+| | | other sites | 719 | 749 | 889 | 2,402 | 35 / 1 / 0 / 8 / 55 | 166 starved, 14 waited; 42% stolen |
+| lone-50x | 102 | attacked sites | 153 | 170 | 276 | 276 | 38 / 3 / 0 / 26 / 33 | |
+| | | first other server | | | | 691 | 4 / 1 / 0 / 0 / 95 | |
+| | | other sites | 817 | 842 | 1,000 | 1,684 | 37 / 1 / 0 / 8 / 54 | 173 starved, 7 waited; 45% stolen |
+| lone-third-killed | 120 | attacked sites | 97 | 102 | 116 | 116 | 59 / 2 / 0 / 8 / 31 | |
+| | | first other server | | | | 591 | 4 / 1 / 0 / 0 / 95 | |
+| | | other sites | 717 | 742 | 839 | 1,731 | 38 / 1 / 0 / 9 / 52 | 118 starved, 62 waited; 35% stolen |
+| lone-during-attack | 120 | attacked sites | 70 | 74 | 77 | 77 | 59 / 2 / 0 / 1 / 38 | |
+| | | first other server | | | | 492 | 4 / 1 / 0 / 1 / 95 | |
+| | | other sites | 624 | 701 | 1,009 | 3,101 | 47 / 1 / 0 / 11 / 40 | 180 starved; 47% stolen |
+| lone-leader-killed | 120 | attacked sites | 160 | 169 | 174 | 174 | 48 / 3 / 0 / 17 / 32 | |
+| | | first other server | | | | 1,077 | 6 / 1 / 0 / 1 / 92 | |
+| | | other sites | 1,241 | 1,317 | 1,656 | 3,500 | 53 / 2 / 0 / 10 / 36 | 176 starved, 4 waited; 44% stolen |
+| lone-at-reconnection | 120 | attacked sites | 65 | 67 | 68 | 68 | 56 / 4 / 0 / 0 / 40 | |
+| | | first other server | | | | 605 | 24 / 2 / 0 / 1 / 73 | |
+| | | other sites: the 11,990 servers that the scorer timed | 738 | 786 | 840 | **12,086** | 28 / 1 / 0 / 6 / 64 | 50 after the cut, 57 starved, 14 waited |
+
+- **The tail is shorter, but the VMs were also better.** Other tenants took 5% of the median VM instead of 13%, and 25% or more of a tenth instead of 36%. So this run does not show what the changes to the agent gained.
+- **The 18 violations that the report lists are on four VMs.** P3 failed on two that lost 49% and 39% of the whole run. P4 failed on two that had lost only 3 and 5% in the calibration, and then 69 and 71% of their worst second.
+- **My weights were too mild.** They followed the busy time, which saturates: a VM that lost 57% in the calibration still got 56 agents. I corrected that to 22 to 80 agents a VM, but my command that prepared it failed, and the run used the first weights.
+  The corrected ones might have saved P3. They would have left the two VMs of P4 as they were.
+- **The log had room.** The leader's death cost one election, and no write failed then. The busiest replica's VM sent 13 to 40 Mbit/s.
+- **Catching up** after the cut took 2.4 s at the median, 4.6 s at p99 and 11.9 s at worst. 345 writes failed meanwhile.
+- **29 lapses**, of 12 to 816 ms, were all at the two sites that failed P4, 4 to 6 s into the attack. In each, a local rule was withdrawn while the site held the global one. That is not traced.
+- Agents still reduced their datagrams 687 times without cause, against 2,183.
+
+## What stands in the way
+
+The hosts. An agent needs about 5% of a core under churn and attack, so 18,000 need half of the 2,000 cores that one cluster can have, and single VMs lose over half of theirs without notice.
+The agents of such a VM [cannot keep the deadlines](starved-agents.md#what-stands-in-the-way). Passing needs twice the cores, or agents that cost half as much. For 99% of the servers, a single flood's
+840 to 1,010 ms are five WAN delays, 70 to 280 ms at the first site, and the wait for a core.

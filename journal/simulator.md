@@ -186,3 +186,7 @@ Nine of the 36,000 from 7,100,000,000 failed, on code without the fix for idle c
 **An observed flood in the baseline.** A trial of release 0.3.0 had one, which held another site's rule 11 minutes later. A server holds a rule if a single sample of its history matches, which makes a direct test.
 In 16 simulated runs no NTP flood left a sample, at ten times or at a tenth of the threshold, and no SYN flood at 1.5 times. At a tenth, a SYN flood left enough for one server to question one of its narrow rules in 3 of 4 runs,
 and every server dropped the flood within 3 s. The trial itself, with real processes and sFlow, was not repeated.
+
+## The final code
+
+None of the 20,000 seeds from 9,000,000,000 failed at dcc90cd7. They had never been run.
