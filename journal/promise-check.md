@@ -428,7 +428,7 @@ A name without `check_` is an ordinary test by the feature's author, which this 
 | FlowSpec routes spare the allowlist, and outlast speakers and the log. An allowlist entry ends a blackhole | `short_flood_is_limited_upstream_through_the_loss_of_speakers_and_the_log`, `a_blackhole_is_listed_recorded_and_ended_by_an_allowlist_entry`. No independent check |
 | The rates of `top`; a 503 within 10 s; lists of 100,000 or more; any of the above in the kernel filter | None under faults |
 
-`features/planted_bugs.rs` plants 26 violations in a correct record, at least one for each new checker. None was planted in the product, but the two findings below are real ones.
+`features/planted_bugs.rs` plants 26 violations in a correct record, at least one for each new checker. None was planted in the product, but the findings below are real ones.
 
 ### Findings
 
@@ -436,6 +436,8 @@ A name without `check_` is an ordinary test by the feature's author, which this 
 | --- | --- | --- |
 | After all replicas had rebooted, every agent passed the addresses of both sets, until each set was replaced. The agents were ready, and listed the addresses. First run | Once log time lagged the wall clock, each snapshot's expiries were converted, and that rebuilt it without its sets. So every later restart had the same effect | The sets are kept |
 | `explain --at` answered `pass` with no warning, for a time at which the whole site dropped the packet. Every fault, seed 2 | One inverted byte in a history segment reproduces it: a search skipped the rest of the file silently. That the seed had this cause is inferred from its corrupted disks | The server asks its peers, or warns. A file that is cut exactly between two records is still not noticed |
+| Every agent dropped the victims' normal traffic for the rest of the run, also after a withdrawal. First workload, seeds 101, 121 and 123 | A site restarted in its first 3.5 s: the fourth check's find, whose cause had been guessed wrongly. 0.3.0 has it too | [`bugs/restart-at-start-up-gave-onset.md`](bugs/restart-at-start-up-gave-onset.md) |
+| `explain --at` answered `drop` with no warning, for times up to 176 ms before the rule was sent. Seed 122 | Read from the record and the code: the rule came with a snapshot after an outage, and counted from its creation time, which is log time | Such a rule counts from the snapshot, within 3 s of its creation |
 
 These failures were the check's own. Each change was made after a failure, by the check's author:
 
@@ -447,3 +449,10 @@ These failures were the check's own. Each change was made after a failure, by th
 | A host was listed although its write had got a 429 | That was the reply to a later write, which only supplies a revision |
 | A cut-off agent answered 404 to the revocation of a host that had joined meanwhile | It resolves names in its own directory. The client now retries |
 | A report lacked a flood that had started 3 to 5 s before its `until_unix_ms` | That defaults to the time of the reply, which a missing site delays. The client now states it |
+| A report lacked a site's floods, and did not call the site unreachable. Seeds 100 and 111 | The site's three disks had just stalled. A separate run showed that the report then names all three as missing, which the checker now accepts |
+
+### Runs
+
+Development builds on a shared 32-core VM. While the workload was written, 17 runs at load averages of 60 to 370 gave the first two findings and the check's own failures.
+Two of them ran on 2 of those cores. The sweep at c9e38215 had seeds 100 to 134, three at a time, at load averages of 18 to 74. Six of its 35 runs failed, with the last two findings and the last failure of the check.
+Seeds 100, 111, 121 and 123 passed after the fixes.
