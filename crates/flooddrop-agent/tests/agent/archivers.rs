@@ -285,3 +285,52 @@ fn server_with_a_corrupt_segment_asks_its_peer_or_warns() {
     assert_ne!(explain_packet(&fleet)["warnings"], json!([]));
     assert_eq!(search_address(&fleet, 0, address), (0, json!(true)));
 }
+
+/// A snapshot's entry lists no rules, so one that came with a snapshot is known only from its end.
+#[test]
+#[should_panic(expected = "the verdict is wrong with no warning")]
+fn known_bug_past_verdict_has_a_rule_that_came_and_ended_with_snapshots() {
+    let mut fleet = TestFleet::start_sites(&[2]);
+    let address = "198.18.0.1";
+    let wait_for_verdict = |fleet: &TestFleet, expected: bool| {
+        wait_until("the server has the change", || {
+            let client = fleet.create_client(1);
+            client.get_json("/v1/status")["ready"] == true
+                && client.drops_destination(address) == expected
+        });
+    };
+    fleet.stop_agent(1);
+    std::fs::remove_dir_all(&fleet.configs[1].node.data_directory).unwrap();
+    let path = (fleet.create_client(0)).create_rule(&build_drop_rule(address));
+    // A restarted agent has no batches to replay, so the other one gets a snapshot.
+    restart_and_join(&mut fleet, 0);
+    fleet.stop_replica();
+    restart_and_join(&mut fleet, 1);
+    wait_for_verdict(&fleet, true);
+    fleet.start_replica();
+    let unix_ms = mark_time();
+    (fleet.create_client(1)).create_rule(&build_drop_rule("198.18.0.2"));
+    let explain_packet = |fleet: &TestFleet| {
+        let answer = explain_at(
+            &fleet.create_client(1),
+            &json!({"dst_addr": address}),
+            unix_ms,
+        );
+        json!([answer["verdict"], answer["warnings"]])
+    };
+    assert_eq!(explain_packet(&fleet), json!(["drop", []]));
+    fleet.stop_agent(1);
+    (fleet.create_client(0))
+        .send_request("DELETE", &path, "")
+        .expect_status(200);
+    restart_and_join(&mut fleet, 0);
+    fleet.stop_replica();
+    restart_and_join(&mut fleet, 1);
+    wait_for_verdict(&fleet, false);
+    let answer = explain_packet(&fleet);
+    assert_ne!(
+        answer,
+        json!(["pass", []]),
+        "the verdict is wrong with no warning"
+    );
+}

@@ -23,7 +23,7 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
         .collect()
 }
 
-fn clear_directory(directory: &Path) {
+pub(crate) fn clear_directory(directory: &Path) {
     if directory.exists() {
         fs::remove_dir_all(directory).unwrap();
     }

@@ -16,6 +16,7 @@ use super::client::{Reply, Request, get_api_url, get_host_address, get_json};
 use super::record::Register;
 use super::registers::{record_write, remove_item};
 use crate::checkers::CONVERGENCE_LIMIT_MS;
+use crate::disk::clear_directory;
 use crate::fleet::{AGENTS, ChildProcess, Fleet, sleep_ms};
 use crate::record::{Disk, FaultKind};
 use crate::scenarios::record_fault;
@@ -121,7 +122,7 @@ pub(super) fn fail_hosts(context: &Context<'_>, hosts: &mut [Host], random: &mut
                 for host in &mut failed {
                     host.process = None;
                     for name in ["data", "runtime"].into_iter().filter(|_| is_wiped) {
-                        fs::remove_dir_all(host.directory.join(name)).unwrap();
+                        clear_directory(&host.directory.join(name));
                     }
                 }
                 context.sleep_while_running(duration_ms);
