@@ -438,6 +438,7 @@ A name without `check_` is an ordinary test by the feature's author, which this 
 | `explain --at` answered `pass` with no warning, for a time at which the whole site dropped the packet. Every fault, seed 2 | One inverted byte in a history segment reproduces it: a search skipped the rest of the file silently. That the seed had this cause is inferred from its corrupted disks | The server asks its peers, or warns. A file that is cut exactly between two records is still not noticed |
 | Every agent dropped the victims' normal traffic for the rest of the run, also after a withdrawal. First workload, seeds 101, 121 and 123 | A site restarted in its first 3.5 s: the fourth check's find, whose cause had been guessed wrongly. 0.3.0 has it too | [`bugs/restart-at-start-up-gave-onset.md`](bugs/restart-at-start-up-gave-onset.md) |
 | `explain --at` answered `drop` with no warning, for times up to 176 ms before the rule was sent. Seed 122 | Read from the record and the code: the rule came with a snapshot after an outage, and counted from its creation time, which is log time | Such a rule counts from the snapshot, within 3 s of its creation |
+| `explain --at` answered `pass` with no warning, after the site's servers had been wiped, corrupted and restored. Seed 200 | A snapshot's entry lists no rules, so a rule that came with one is known only from its end. Losing that end too reproduces it; for the seed this is inferred | **Open**: `known_bug_past_verdict_has_a_rule_that_came_and_ended_with_snapshots`. Warning after every later gap would be right, but would affect most answers after a restart |
 
 These failures were the check's own. Each change was made after a failure, by the check's author:
 
@@ -454,5 +455,27 @@ These failures were the check's own. Each change was made after a failure, by th
 ### Runs
 
 Development builds on a shared 32-core VM. While the workload was written, 17 runs at load averages of 60 to 370 gave the first two findings and the check's own failures.
-Two of them ran on 2 of those cores. The sweep at c9e38215 had seeds 100 to 134, three at a time, at load averages of 18 to 74. Six of its 35 runs failed, with the last two findings and the last failure of the check.
+Two of them ran on 2 of those cores. The sweep at c9e38215 had seeds 100 to 134, three at a time, at load averages of 18 to 74. Six of its 35 runs failed, with the third and fourth findings and the last failure of the check.
 Seeds 100, 111, 121 and 123 passed after the fixes.
+
+After the last fixes, the sweep ran at dcc90cd7 with seeds 200 to 221, three at a time on 6 of those cores, at load averages of 25 to 81. Of its 22 runs, 20 passed.
+Seed 200 has the open finding. In seed 211 the harness panicked when it wiped a host that had no directory, so no checker ran. With that fixed, the seed passed.
+The other 21 runs had 665 faults, 343 floods, 22,959 writes and 103,830 listings. The second workload sent 194,773 requests.
+
+| promise | violations | assertions |
+| --- | --- | --- |
+| P1: majority, durability, agreement | 0 | 46; 5,239,836; 69,114 |
+| P1: saved and refused versions | 0 | 545,319; 993,563 |
+| P2: order, no resurrection, suppression, ended versions | 0 | 94,752; 2,732,870; 72,717; 2,095,708 |
+| P3: convergence, at most 2,404 ms | 0 | 176,817 |
+| P3: no gaps, readiness, rules kept | 0 | 116,242; 67,055; 67,055 |
+| P4: time to drop, at most 1,213 ms | 0 | 22,256 |
+| P5: allowlist, allowlist in lists | 0 | 103,830; 1,445,708 |
+| P5: rule limit, no silent loss, published or refused | 0 | 78,669; 59,988; 44 |
+| Verdicts, steps | 0 | 66,735; 293,323 |
+| Idempotency, invalid input, availability, recovery, urgent writes | 0 | 1,722,474; 234; 14,916; 21; 3,008 |
+| Confinement, forbidden requests, quota, revoked hosts | 0 | 9,261; 1,420; 1,455; 52 |
+| History, totals, incidents, `top` and captures, attack status | 0 | 261; 351; 3,794; 266; 143 |
+| Past verdicts | **1** | 253 |
+
+An answer that warns counts as an assertion that held. Under this many disk faults, about half of the past verdicts did so in the one run in which we counted.
