@@ -19,4 +19,4 @@ An entry describes the code at the time of writing. The [manual](../README.md#ma
 | Operation | [agent-api](agent-api.md), [management-split](management-split.md), [attack-records](attack-records.md), [attack-status](attack-status.md), [reports](reports.md), [top-and-capture](top-and-capture.md), [operator-mistakes](operator-mistakes.md), [deployment](deployment.md), [real-hosts](real-hosts.md) |
 | Security | [credentials](credentials.md), [enrollment](enrollment.md), [confined-tokens](confined-tokens.md), [signed-captures](signed-captures.md), [control-allowlist](control-allowlist.md) |
 | Testing | [simulator](simulator.md), [one-harness](one-harness.md), [scorer](scorer.md), [header-generator](header-generator.md), [link-emulation](link-emulation.md), [test-fleet](test-fleet.md), [many-machines](many-machines.md), [detector-evaluation](detector-evaluation.md), [independent-cases](independent-cases.md), [promise-check](promise-check.md), [tests-without-their-fixes](tests-without-their-fixes.md) |
-| Measurements and reviews | [time-to-drop](time-to-drop.md), [full-size](full-size.md), [fourth-held-out-set](fourth-held-out-set.md), [first-release-figures](first-release-figures.md), [second-release-figures](second-release-figures.md), [benchmark-review](benchmark-review.md), [code-review](code-review.md), [change-review](change-review.md), [detector-review](detector-review.md), [user-trial](user-trial.md) |
+| Measurements and reviews | [time-to-drop](time-to-drop.md), [full-size](full-size.md), [fourth-held-out-set](fourth-held-out-set.md), [first-release-figures](first-release-figures.md), [second-release-figures](second-release-figures.md), [fourth-release-figures](fourth-release-figures.md), [benchmark-review](benchmark-review.md), [code-review](code-review.md), [change-review](change-review.md), [detector-review](detector-review.md), [user-trial](user-trial.md) |
